@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/base/codec"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
 )
@@ -196,4 +197,21 @@ func (r *renewer) describeClaimBlockingReason(c claim) (string, error) {
 		}
 	}
 	return fmt.Sprintf("an earlier copy of node %d may have run, so start its absent peers to confirm its disk", c.nodeID), nil
+}
+
+// CountForeignClaims precedes a graceful stop. A claim that a serving directory has not counted is that of an identical
+// copy, and becomes void only with a later token. A move before that would take it for a run of the old directory.
+func (g *Guard) CountForeignClaims(timeout time.Duration) error {
+	if !g.IsOwner() || g.IsMoved() || g.CheckLease() != nil {
+		return nil
+	}
+	claims, err := listClaims(directSource{&g.options, 0, timeout}, g.options.GetSystemState().ClusterID, fmt.Sprintf("%d-", g.options.NodeID))
+	record := g.buildLocationRecord()
+	for _, c := range claims {
+		record.StartCount = max(record.StartCount, c.startCount)
+	}
+	if err != nil || record.StartCount == g.startCount {
+		return err
+	}
+	return g.options.Save(codec.Marshal(record))
 }

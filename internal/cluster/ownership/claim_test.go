@@ -181,3 +181,18 @@ func runWithDataOnLastNodes(t *testing.T, test func(*nodetest.Cluster)) {
 		test(c)
 	})
 }
+
+// The originals stop before any token has recorded that they have served since the claim.
+func TestClaimOfIdenticalCopyDoesNotStopImmediateMove(t *testing.T) {
+	runWithData(t, func(c *nodetest.Cluster) {
+		c.RequireNoError(c.Bucket.Put(fmt.Sprintf("nodes/%s/claim-1-2-%d", c.ReadSystemState().ClusterID,
+			c.ReadSystemState().Ownership.GetNewestToken().Sequence), []byte{0}, c.GetDeadline()))
+		stopNodesCleanly(c, c.Nodes...)
+		moved := c.CopyCluster(nodetest.CopyOptions{})
+		startNodes(moved, moved.Nodes...)
+		requireHotKeyStatus(t, moved, time.Minute, kv.StatusOK)
+		if index := slices.IndexFunc(moved.Nodes, func(member *nodetest.Member) bool { return member.Node == nil }); index >= 0 {
+			t.Errorf("a moved node has stopped with error %v", moved.Nodes[index].StopError)
+		}
+	})
+}

@@ -64,6 +64,12 @@ func (s *Status) checkDisks(problems *problemList) {
 			"Send those writes again; see \"Lost writes\" in docs/copies.md for the keys in lost-writes/. Run `tierkv verify`. "+
 				"Then delete that directory and the file ROLLBACK in the data directory.")
 	}
+	if nodes := s.selectNodes(func(node *NodeInfo) bool { return node.Load.ExportBytes > 0 && !node.Load.HasServedAfterRollback }); len(nodes) > 0 {
+		problems.addProblem("exports_kept", SeverityWarning,
+			"The directory lost-writes/ of "+formatIDs("node", nodes)+" has keys of replicas that could not be compared with their ranges. "+
+				"It counts against the disk limit.",
+			"Delete it, unless a node was restored from a copy of its disk; then see \"Lost writes\" in docs/copies.md.")
+	}
 	if nodes := s.selectNodes(func(node *NodeInfo) bool { return node.Load.IsRolledBack }); len(nodes) > 0 {
 		problems.addProblem("disk_rolled_back", SeverityWarning,
 			"The data directory of "+formatIDs("node", nodes)+" is an old copy, and serves nothing.",

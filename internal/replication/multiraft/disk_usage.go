@@ -63,7 +63,11 @@ func (m *Manager) refreshDiskLimit() (ballastBytes int64, err error) {
 	}
 	configured := cmp.Or(m.DiskLimit, m.System.GetSystemState().Settings.DiskLimit, totalBytes)
 	usableBytes := m.getAllocatedBytes() + freeBytes
-	m.disk.SetLimit(diskbudget.ChooseLimit(configured, usableBytes, m.budget.retiredBytes.Load()))
+	if m.GetExportBytes() > 0 {
+		// An operator may have deleted them.
+		m.measureExports()
+	}
+	m.disk.SetLimit(diskbudget.ChooseLimit(configured, usableBytes, m.budget.retiredBytes.Load()+m.GetExportBytes()))
 	m.disk.SetCapacity(diskbudget.ChooseLimit(totalBytes, usableBytes, 0))
 	usage := m.disk.MeasureUsage()
 	m.log.LimitSegmentSize(max(usage.Limit/128, diskbudget.MinSegmentBytes))

@@ -62,13 +62,18 @@ func (m *Manager) ExportReplicas(mayHaveUploaded bool) (err error) {
 	return err
 }
 
-func (s *hostedReplica) exportReplica(mayHaveUploaded bool) error {
-	var capture *replica.Capture
+// captureData returns nil if the replica has none. The caller releases the view.
+func (s *hostedReplica) captureData() (capture *replica.Capture) {
 	s.runWithReplica(func(r *replica.Replica) {
 		if r.GetState() != nil {
 			capture = new(r.CaptureState())
 		}
 	})
+	return capture
+}
+
+func (s *hostedReplica) exportReplica(mayHaveUploaded bool) error {
+	capture := s.captureData()
 	if capture == nil {
 		return nil
 	}
@@ -80,7 +85,7 @@ func (s *hostedReplica) exportReplica(mayHaveUploaded bool) error {
 // If lost writes may have been uploaded and evicted, a later task adds those, since a snapshot must not wait for the bucket (I5).
 func (m *Manager) exportCapture(capture *replica.Capture, mayHaveUploaded bool) error {
 	saved, view := &capture.Checkpoint, capture.View.IncludeUnverified()
-	baseName := path.Join(LostWritesDirectory, fmt.Sprintf("range-%d-%d-%d", saved.RangeID, saved.Applied.Term, saved.Applied.Index))
+	baseName := formatExportName(saved)
 	m.exports.fileMutex.Lock()
 	defer m.exports.fileMutex.Unlock()
 	tail, err := replayTail(saved)
@@ -105,9 +110,24 @@ func (m *Manager) exportCapture(capture *replica.Capture, mayHaveUploaded bool) 
 	return m.addPendingExport(baseName, evicted)
 }
 
+func formatExportName(saved *replica.Checkpoint) string {
+	return path.Join(LostWritesDirectory, fmt.Sprintf("range-%d-%d-%d", saved.RangeID, saved.Applied.Term, saved.Applied.Index))
+}
+
+// GetExportBytes returns the size of LostWritesDirectory, which counts against the disk limit.
+func (m *Manager) GetExportBytes() int64 { return m.exports.byteCount.Load() }
+
+// measureExports keeps the last size if a file is renamed meanwhile.
+func (m *Manager) measureExports() {
+	if byteCount, err := vfs.MeasureFiles(m.FS, LostWritesDirectory); err == nil {
+		m.exports.byteCount.Store(byteCount)
+	}
+}
+
 // replaceExportFile durably gives name the output of write, or leaves it unchanged. suffix names the temporary file.
 func (m *Manager) replaceExportFile(name, suffix string, write func(io.Writer) error) error {
 	temporaryName := name + suffix
+	defer m.measureExports()
 	file, err := m.FS.Create(temporaryName)
 	if err != nil {
 		return err
@@ -181,20 +201,33 @@ func (t *exportedTail) applyCommand(state *rangestate.State, deduplicator *range
 	return next, nil
 }
 
-func writeHotData(view *replica.View, tail *exportedTail, output io.Writer) (err error) {
-	span, encoder := view.State.Descriptor.Span, json.NewEncoder(output)
-	merged := table.Merge(table.Forward, append(view.OpenMemtables(span, table.Forward), view.Hot.NewIterator(span, table.Forward))...)
-	entries := tail.hidden.Filter(merged, span, 0, table.Forward)
+// writeVisitor receives a key and a value that are valid only during the call.
+type writeVisitor func(key, value []byte, isDelete bool) error
+
+// visitEntries closes entries.
+func visitEntries(entries table.Iterator, visit writeVisitor) (err error) {
 	defer table.Close(entries)
 	for err == nil && entries.Next() {
-		key, value, isTombstone := entries.GetEntry()
-		err = encodeWrite(encoder, key, value, isTombstone)
+		err = visit(entries.GetEntry())
 	}
+	return errors.Join(err, entries.GetError())
+}
+
+// visitAppliedWrites omits the keys that tail deletes.
+func visitAppliedWrites(view *replica.View, tail *exportedTail, visit writeVisitor) error {
+	span := view.State.Descriptor.Span
+	merged := table.Merge(table.Forward, append(view.OpenMemtables(span, table.Forward), view.Hot.NewIterator(span, table.Forward))...)
+	return visitEntries(tail.hidden.Filter(merged, span, 0, table.Forward), visit)
+}
+
+func writeHotData(view *replica.View, tail *exportedTail, output io.Writer) error {
+	encoder := json.NewEncoder(output)
+	err := visitAppliedWrites(view, tail, func(key, value []byte, isDelete bool) error { return encodeWrite(encoder, key, value, isDelete) })
 	for index := 0; err == nil && index < len(tail.writes); index++ {
 		write := tail.writes[index]
 		err = encodeWrite(encoder, write.key, write.value, write.isDelete)
 	}
-	return errors.Join(err, entries.GetError())
+	return err
 }
 
 // writeDeletions lists spans that enclose the recent range deletions, which `tierkv batch write` cannot repeat.

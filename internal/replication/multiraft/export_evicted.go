@@ -1,8 +1,6 @@
 package multiraft
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -10,15 +8,14 @@ import (
 	"path"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/codec"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
-	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
-	"github.com/curlew-grid/tierkv/internal/routing/router"
 	"github.com/curlew-grid/tierkv/internal/storage/manifest"
 	"github.com/curlew-grid/tierkv/internal/storage/table"
 )
@@ -31,7 +28,6 @@ const (
 	incompleteSuffix = ".incomplete"
 
 	minExportRetryDelay, maxExportRetryDelay = time.Second, time.Minute
-	exportRequestTimeout                     = time.Minute
 )
 
 // ColdSource reads what the export of evicted writes needs.
@@ -45,6 +41,10 @@ type ColdSource struct {
 type pendingExports struct {
 	// fileMutex keeps a repeated export from replacing a file while the task completes it. It is never held for the bucket.
 	fileMutex *sched.Mutex
+	// comparisonMutex lets one export of a merged range at a time use the free space.
+	comparisonMutex *sched.Mutex
+	// byteCount is the size of LostWritesDirectory.
+	byteCount atomic.Int64
 
 	mutex  sync.Mutex
 	source *ColdSource
@@ -57,6 +57,7 @@ func (m *Manager) CompleteExports(source ColdSource) {
 	m.exports.mutex.Lock()
 	m.exports.source = &source
 	m.exports.mutex.Unlock()
+	m.measureExports()
 	if baseNames, err := m.listPendingExports(); err != nil || len(baseNames) > 0 {
 		m.startExportTask()
 	}
@@ -172,14 +173,16 @@ func (m *Manager) completeExport(source *ColdSource, baseName string, evicted ma
 		}
 	}()
 	writeAll := func(output io.Writer) error {
-		load := m.GetNodeLoad()
-		encoder := json.NewEncoder(&limitedWriter{output, (load.DiskLimit - load.DiskBytes) / 2})
+		differences := m.newDifferenceWriter(output)
 		for _, span := range spans {
-			if err := m.writeDifferences(source.OpenManifest(evicted.Clip(span)), span, encoder); objstore.IsDamage(err) {
+			if err := visitEntries(source.OpenManifest(evicted.Clip(span)), differences.addWrite); objstore.IsDamage(err) {
 				damage = err
 			} else if err != nil {
 				return err
 			}
+		}
+		if err := differences.flushWrites(); err != nil {
+			return err
 		}
 		m.exports.fileMutex.Lock()
 		isLocked = true
@@ -197,38 +200,6 @@ func (m *Manager) completeExport(source *ColdSource, baseName string, evicted ma
 	return errors.Join(m.FS.Remove(baseName+pendingSuffix), m.FS.SyncDirectory(LostWritesDirectory))
 }
 
-// writeDifferences writes those of entries, which lie in span, that differ from the cluster's values. It closes entries.
-func (m *Manager) writeDifferences(entries table.Iterator, span keyspace.Span, encoder *json.Encoder) (err error) {
-	defer table.Close(entries)
-	hasEntry := entries.Next()
-	// writeUpTo takes the cluster's next entry, or nil after the last.
-	writeUpTo := func(current *router.Entry) {
-		for ; err == nil && hasEntry; hasEntry = entries.Next() {
-			key, value, isTombstone := entries.GetEntry()
-			if current != nil && bytes.Compare(key, current.Key) > 0 {
-				return
-			}
-			isPresent := current != nil && bytes.Equal(key, current.Key)
-			if isPresent == isTombstone || isPresent && !bytes.Equal(value, current.Value) {
-				err = encodeWrite(encoder, key, value, isTombstone)
-			}
-		}
-	}
-	execute := func(request kv.Request) kv.Response {
-		return m.Router.Execute(request, m.getDeadline(exportRequestTimeout))
-	}
-	for current, scanErr := range router.Scan(router.ScanOptions{Span: span}, execute) {
-		if scanErr != nil {
-			return fmt.Errorf("scan span %s: %w", span, scanErr)
-		}
-		if writeUpTo(&current); err != nil || !hasEntry {
-			break
-		}
-	}
-	writeUpTo(nil)
-	return errors.Join(err, entries.GetError())
-}
-
 // copyFile copies nothing if the operator has removed the file.
 func (m *Manager) copyFile(name string, output io.Writer) error {
 	file, err := m.FS.Open(name)
@@ -242,17 +213,4 @@ func (m *Manager) copyFile(name string, output io.Writer) error {
 		_, err = io.Copy(output, io.NewSectionReader(file, 0, size))
 	}
 	return errors.Join(err, file.Close())
-}
-
-// limitedWriter keeps the evicted writes, whose size no hot tier bounds, from filling the disk (I12).
-type limitedWriter struct {
-	output         io.Writer
-	remainingBytes int64
-}
-
-func (w *limitedWriter) Write(data []byte) (int, error) {
-	if w.remainingBytes -= int64(len(data)); w.remainingBytes < 0 {
-		return 0, errors.New("the evicted writes need more than half of the free space below the disk limit; raise disk_limit")
-	}
-	return w.output.Write(data)
 }

@@ -1,10 +1,16 @@
 package multiraft
 
 import (
+	"cmp"
+	"errors"
+	"io"
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/replication/replica"
 )
+
+var errNoDifference = errors.New("the cluster has every write of the replica")
 
 // exportMergedReplica precedes the removal of a replica whose range was merged away, so that no leader has a log to compare.
 // It may hold lost writes (I15) unless each other voter has verified its disk, which one that was rolled back never does.
@@ -18,5 +24,64 @@ func (s *hostedReplica) exportMergedReplica() error {
 	if m.waitUntil(stepTimeout/2, areVotersVerified); areVotersVerified() {
 		return nil
 	}
-	return s.exportUnverifiedReplica("exporting the replica of a merged range, since a former voter has not excluded a rollback of its disk")
+	err := s.exportDifferences()
+	if err != nil {
+		m.Logger.Warn("keeping the replica of a merged range, which may hold lost writes", "range", s.rangeID, "error", err)
+		m.Scheduler.Sleep(maxExportRetryDelay)
+	}
+	return err
+}
+
+// exportDifferences exports the newest hot write of each key, unless the cluster has its effect. Without a loss, that
+// leaves only the keys that were changed since, and usually no file.
+func (s *hostedReplica) exportDifferences() error {
+	m := s.worker.manager
+	m.exports.comparisonMutex.Lock()
+	defer m.exports.comparisonMutex.Unlock()
+	capture := s.captureData()
+	if capture == nil {
+		return nil
+	}
+	defer capture.View.Release()
+	tail, err := replayTail(&capture.Checkpoint)
+	if err == nil {
+		err = m.FS.CreateDirectory(LostWritesDirectory)
+	}
+	if err != nil {
+		return err
+	}
+	view, name := capture.View.IncludeUnverified(), formatExportName(&capture.Checkpoint)+"-merged"+writesSuffix
+	err = m.replaceExportFile(name, temporarySuffix, func(output io.Writer) error {
+		differences := m.newDifferenceWriter(output)
+		err := cmp.Or(visitNewestWrites(&view, tail, differences.addWrite), differences.flushWrites())
+		if err == nil && differences.lineCount == 0 {
+			return errNoDifference
+		}
+		return err
+	})
+	if errors.Is(err, errNoDifference) {
+		return nil
+	} else if err == nil {
+		m.Logger.Warn("exported the changed keys of a merged range, since a former voter has not excluded a rollback of its disk", "file", name)
+	}
+	return err
+}
+
+func visitNewestWrites(view *replica.View, tail *exportedTail, visit writeVisitor) error {
+	lastIndexes := map[string]int{}
+	for index, write := range tail.writes {
+		lastIndexes[string(write.key)] = index
+	}
+	err := visitAppliedWrites(view, tail, func(key, value []byte, isDelete bool) error {
+		if _, isReplaced := lastIndexes[string(key)]; isReplaced {
+			return nil
+		}
+		return visit(key, value, isDelete)
+	})
+	for index, write := range tail.writes {
+		if err == nil && lastIndexes[string(write.key)] == index {
+			err = visit(write.key, write.value, write.isDelete)
+		}
+	}
+	return err
 }

@@ -83,12 +83,8 @@ func (s *hostedReplica) exportUncomparedReplica() error {
 	} else if !isBlocking {
 		return fmt.Errorf("no leader of range %d has answered within %s, so its replica may hold lost writes", s.rangeID, stepTimeout)
 	}
-	return s.exportUnverifiedReplica("exporting a replaced replica, since it blocks a new one and no leader has answered to exclude lost writes")
-}
-
-// exportUnverifiedReplica logs warning and exports a replica that may hold lost writes.
-func (s *hostedReplica) exportUnverifiedReplica(warning string) error {
-	s.worker.manager.Logger.Warn(warning, "range", s.rangeID, "directory", LostWritesDirectory)
+	s.worker.manager.Logger.Warn("exporting a replaced replica, since it blocks a new one and no leader has answered to exclude lost writes",
+		"range", s.rangeID, "directory", LostWritesDirectory)
 	// A removal and a snapshot can export the same file at once.
 	s.acquireCheckpointLock()
 	defer s.releaseCheckpointLock()

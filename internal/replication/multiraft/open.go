@@ -163,7 +163,7 @@ func newManager(options Options) *Manager {
 			FrequentWriteCount: tuning.FrequentWriteCount, InspectView: tuning.InspectView, ActiveVersion: options.ActiveVersion,
 		},
 	}
-	m.exports.fileMutex = sched.NewMutex(m.Scheduler)
+	m.exports.fileMutex, m.exports.comparisonMutex = sched.NewMutex(m.Scheduler), sched.NewMutex(m.Scheduler)
 	m.replicaOptions.GetKeyGroups = func() keygroup.Rules { return m.System.GetSystemState().KeyGroups }
 	m.replicaOptions.VersionBudget = &versioncache.Budget{LimitBytes: m.getWriteMemoryLimit() / 6}
 	// Refused work is retried within two maintenance intervals.

@@ -158,6 +158,8 @@ type NodeLoad struct {
 	HasServedAfterRollback bool `cbor:"32,keyasint,omitempty"`
 	// HasPendingExport is set while an export of lost writes needs objects that no range may reference.
 	HasPendingExport bool `cbor:"33,keyasint,omitempty"`
+	// ExportBytes is the size of the exports of lost writes.
+	ExportBytes int64 `cbor:"34,keyasint,omitempty"`
 	// HasErasedCheckpoints is set if another process has emptied a checkpoint file, so a restart retires the node.
 	HasErasedCheckpoints bool `cbor:"31,keyasint,omitempty"`
 	// IsCatchingUp is set from a boot until the node holds the writes that it missed.

@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/operations/changefeed"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/server/retirement"
 )
@@ -30,8 +31,13 @@ func (n *Node) RecordShutdown(deadline time.Time) {
 		if err := m.RestoreFiles(); err != nil {
 			m.Logger.Error("cannot restore the deleted files of the data directory", "error", err)
 		}
+		counted := sched.NewFuture[kv.Empty](m.Scheduler)
+		m.Scheduler.Go(func() { counted.Resolve(kv.Empty{}, m.guard.CountForeignClaims(timeout)) })
 		if err := m.GetPeers().RecordShutdown(n.getDeadline(timeout)); err != nil {
 			m.Logger.Warn("cannot record the shutdown; after a reboot, this node will need its peers", "error", err)
+		}
+		if _, err := counted.Wait(time.Time{}); err != nil {
+			m.Logger.Info("cannot look for the claims of copies", "error", err)
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // mergeWithoutWitness replaces the second node's replicas while it is down, merges the ranges, and waits until it has removed the right one.
-func mergeWithoutWitness(c *nodetest.Cluster, isRolledBack bool) {
+func mergeWithoutWitness(c *nodetest.Cluster, isRolledBack bool, beforeReturn func()) {
 	restored, witness, lagging := c.Nodes[0], c.Nodes[1], c.Nodes[2]
 	c.SplitAt("m")
 	c.PutValue("stale", "z")
@@ -39,6 +39,7 @@ func mergeWithoutWitness(c *nodetest.Cluster, isRolledBack bool) {
 		c.RequireNoError(admin.MoveReplica(c.Router, info.Descriptor.ID, witnessID, added.GetNodeID(), c.GetDeadline()))
 	}
 	c.MergeAt("m")
+	beforeReturn()
 	c.StartNode(witness)
 	c.Bucket.SetFaults(objstore.Faults{})
 	c.Sleep(20 * time.Second)
@@ -50,7 +51,7 @@ func mergeWithoutWitness(c *nodetest.Cluster, isRolledBack bool) {
 
 func TestWitnessExportsLostWritesOfMergedRange(t *testing.T) {
 	nodetest.Run(t, lostSplitOptions, func(c *nodetest.Cluster) {
-		mergeWithoutWitness(c, true)
+		mergeWithoutWitness(c, true, func() {})
 		expected := fmt.Sprintf(`{"key_hex":"%x","value_hex":"%x"}`, "z", "lost")
 		if lines := readLostWrites(c, c.Nodes[1]); !strings.Contains(lines, expected) {
 			t.Errorf("the witness has saved %q, expected the line %s", lines, expected)
@@ -60,10 +61,33 @@ func TestWitnessExportsLostWritesOfMergedRange(t *testing.T) {
 
 func TestMergedRangeIsNotExportedWithoutRollback(t *testing.T) {
 	nodetest.Run(t, lostSplitOptions, func(c *nodetest.Cluster) {
-		mergeWithoutWitness(c, false)
+		mergeWithoutWitness(c, false, func() {})
 		if names, _ := c.Nodes[1].Disk.ListDirectory(multiraft.LostWritesDirectory); len(names) > 0 {
 			t.Errorf("the returning node has exported %q, expected nothing", names)
 		}
 		c.RequireContents()
 	})
+}
+
+func TestMergedRangeOfAbsentVoterExportsOnlyChangedKeys(t *testing.T) {
+	for _, isChanged := range []bool{false, true} {
+		nodetest.Run(t, lostSplitOptions, func(c *nodetest.Cluster) {
+			witness, expected := c.Nodes[1], ""
+			c.PutValue("unchanged", "x")
+			mergeWithoutWitness(c, false, func() {
+				if c.KillNode(c.Nodes[0]); isChanged {
+					c.PutValue("changed", "z")
+					expected = fmt.Sprintf(`{"key_hex":"%x","value_hex":"%x"}`+"\n", "z", "lost")
+				}
+			})
+			if lines, problem := readLostWrites(c, witness), findProblem(c, "exports_kept"); lines != expected || (problem.Code != "") != isChanged {
+				t.Fatalf("the export is %q with problem %+v, expected %q and a problem only for a file", lines, problem, expected)
+			}
+			limit := witness.GetHost().GetNodeLoad().DiskLimit
+			c.RequireNoError(witness.Disk.RemoveAll(multiraft.LostWritesDirectory))
+			c.WaitUntil("the export no longer counts", func() bool {
+				return !isChanged || findProblem(c, "exports_kept").Code == "" && witness.GetHost().GetNodeLoad().DiskLimit > limit
+			})
+		})
+	}
 }

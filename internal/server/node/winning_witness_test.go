@@ -78,7 +78,7 @@ func transferFirstRange(c *nodetest.Cluster, target *nodetest.Member) {
 	c.GetKey("key")
 }
 
-// A wrong clock lets the witness win the election, so the child of the later split is discarded. Its export lacks the evicted key.
+// A wrong clock lets the witness win the election, so the child of the later split is discarded.
 func TestEvictedWritesOfDiscardedReplicaStayRecoverable(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{Settings: []string{"auto_balance=false", "recovery_points=2"}}, func(c *nodetest.Cluster) {
 		lostHistory{hasRestart: true, clockError: time.Hour}.rollBackNode(c)

@@ -1,10 +1,14 @@
 package gc
 
 import (
-	"sync/atomic"
+	"errors"
+	"fmt"
+	"slices"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
@@ -25,12 +29,55 @@ func (c *collector) computeKeptPointCount(state *system.State) int {
 	if pointCount < configuredCount {
 		return 0
 	}
-	hasLostWrites, hasSilentNode := c.pollNodes(state, func(load nodeapi.NodeLoad) bool { return load.HasServedAfterRollback })
-	// A silent node may be the one for which an earlier cycle kept additional points.
-	if hasLostWrites || hasSilentNode && pointCount > configuredCount {
+	reportingIDs, silentIDs := c.pollNodes(state, func(load nodeapi.NodeLoad) bool { return load.HasServedAfterRollback })
+	isKept, err := len(reportingIDs) > 0, c.markLostWrites(reportingIDs)
+	if !isKept && pointCount > configuredCount {
+		isKept, err = c.checkLostWriteMarkers(silentIDs)
+	}
+	if err != nil {
+		c.Logger.Warn("dropping no recovery point, since a node may report lost writes", "error", err)
+	}
+	if isKept || err != nil {
 		return min(pointCount+1, maxKeptPointCount)
 	}
 	return 0
+}
+
+func (c *collector) getMarkerPrefix() string {
+	return "nodes/" + c.ClusterID.String() + "/lost-writes-"
+}
+
+// markLostWrites records in the bucket for which nodes additional points are kept, since those may be down in a later cycle.
+func (c *collector) markLostWrites(nodeIDs []keyspace.NodeID) error {
+	for _, nodeID := range nodeIDs {
+		err := c.Objects.PutIfVersion(objstore.PriorityCollection, fmt.Sprint(c.getMarkerPrefix(), nodeID), []byte{0}, objstore.VersionAbsent, c.getDeadline())
+		if err != nil && !errors.Is(err, objstore.ErrConflict) {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkLostWriteMarkers reports whether one of silentIDs has a marker. Otherwise it deletes all markers.
+func (c *collector) checkLostWriteMarkers(silentIDs []keyspace.NodeID) (isMarked bool, _ error) {
+	for _, nodeID := range silentIDs {
+		// A listing may be short.
+		_, err := c.Objects.GetAttributes(objstore.PriorityCollection, fmt.Sprint(c.getMarkerPrefix(), nodeID), c.getDeadline())
+		if !errors.Is(err, objstore.ErrNotFound) {
+			return true, err
+		}
+	}
+	var names []string
+	err := c.Objects.VisitObjects(objstore.PriorityCollection, c.getMarkerPrefix(), c.getDeadline, func(object objstore.ObjectInfo) {
+		names = append(names, object.Name)
+	})
+	if err == nil && len(names) > 0 {
+		err = c.Objects.Delete(objstore.PriorityCollection, names, c.getDeadline())
+	}
+	if err != nil {
+		c.Logger.Warn("cannot delete the markers of lost writes", "error", err)
+	}
+	return false, nil
 }
 
 // keepObjectsOfExports precedes selectGarbage. The objects of lost uploads may be the last copies of their writes (I15).
@@ -38,8 +85,8 @@ func (c *collector) keepObjectsOfExports(state *system.State, found *findings) {
 	if len(found.unreferenced) == 0 {
 		return
 	}
-	if isPending, _ := c.pollNodes(state, func(load nodeapi.NodeLoad) bool { return load.HasPendingExport }); isPending {
-		c.Logger.Warn("keeping all data objects until an export of lost writes is complete")
+	if pendingIDs, _ := c.pollNodes(state, func(load nodeapi.NodeLoad) bool { return load.HasPendingExport }); len(pendingIDs) > 0 {
+		c.Logger.Warn("keeping all data objects until an export of lost writes is complete", "nodes", pendingIDs)
 		for _, object := range found.unreferenced {
 			found.report.RetainedObjects++
 			found.report.RetainedBytes += object.size
@@ -48,21 +95,21 @@ func (c *collector) keepObjectsOfExports(state *system.State, found *findings) {
 	}
 }
 
-// pollNodes reports whether isSelected holds for the load of any member, and whether one does not answer.
-func (c *collector) pollNodes(state *system.State, isSelected func(nodeapi.NodeLoad) bool) (hasSelectedNode, hasSilentNode bool) {
-	var isFound, isSilent atomic.Bool
+// pollNodes returns the members for whose load isSelected holds, and those that do not answer.
+func (c *collector) pollNodes(state *system.State, isSelected func(nodeapi.NodeLoad) bool) (selectedIDs, silentIDs []keyspace.NodeID) {
+	nodes := slices.DeleteFunc(slices.Clone(state.Nodes), func(node system.Node) bool { return node.State == system.NodeDecommissioned })
+	statuses, errs := make([]nodeapi.NodeStatus, len(nodes)), make([]error, len(nodes))
 	deadline := c.Scheduler.Now().Add(nodeStatusTimeout)
-	_ = sched.RunParallel(c.Scheduler, len(state.Nodes), len(state.Nodes), func(index int) error {
-		nodeID := state.Nodes[index].ID
-		if state.IsRemoved(nodeID) {
-			return nil
-		}
-		if status, err := router.CallNode(c.Router, nodeapi.GetNodeStatus, nodeID, kv.Empty{}, deadline); err != nil {
-			isSilent.Store(true)
-		} else if isSelected(status.Load) {
-			isFound.Store(true)
-		}
+	_ = sched.RunParallel(c.Scheduler, len(nodes), len(nodes), func(index int) error {
+		statuses[index], errs[index] = router.CallNode(c.Router, nodeapi.GetNodeStatus, nodes[index].ID, kv.Empty{}, deadline)
 		return nil
 	})
-	return isFound.Load(), isSilent.Load()
+	for index, node := range nodes {
+		if errs[index] != nil {
+			silentIDs = append(silentIDs, node.ID)
+		} else if isSelected(statuses[index].Load) {
+			selectedIDs = append(selectedIDs, node.ID)
+		}
+	}
+	return selectedIDs, silentIDs
 }
