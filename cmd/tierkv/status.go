@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -59,7 +60,7 @@ func newStatusCommand() *cobra.Command {
 	flags := addClientFlags(command, shortTimeout)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return flags.runWithRouter(command, func(current invocation) error {
-			status, err := admin.GetStatus(current.router, current.deadline)
+			status, err := getRecentStatus(current.deadline, func() (*admin.Status, error) { return admin.GetStatus(current.router, current.deadline) })
 			if err != nil {
 				return err
 			}
@@ -70,6 +71,20 @@ func newStatusCommand() *cobra.Command {
 		})
 	}
 	return command
+}
+
+// getRecentStatus asks again if ranges are unavailable beside a silent node. The others answered before the wait for
+// that node, which is long enough for an election.
+func getRecentStatus(deadline time.Time, getStatus func() (*admin.Status, error)) (*admin.Status, error) {
+	startTime := time.Now()
+	status, err := getStatus()
+	if err != nil || status.GetHealth() != admin.HealthUnavailable || status.CountLiveNodes() == len(status.Nodes) || time.Until(deadline) < 2*time.Since(startTime) {
+		return status, err
+	}
+	if recent, err := getStatus(); err == nil {
+		return recent, nil
+	}
+	return status, nil
 }
 
 func newStatusJSON(status *admin.Status) statusJSON {

@@ -3,6 +3,7 @@ package main
 import (
 	"strings"
 	"testing"
+	"time"
 	"unicode"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
@@ -57,5 +58,17 @@ func TestUnknownLoadIsNotPrintedAsZero(t *testing.T) {
 	}
 	if ranges := newRangesJSON(status.Ranges); ranges[0].IsLoadUnknown || !ranges[1].IsLoadUnknown {
 		t.Errorf("the ranges are %+v, expected IsLoadUnknown only in the second", ranges)
+	}
+}
+
+func TestStatusIsNotOlderThanAnElection(t *testing.T) {
+	statuses := []*admin.Status{admintest.NewStatus(3, 1), admintest.NewStatus(3, 1)}
+	statuses[0].Nodes[0].IsLive, statuses[1].Nodes[0].IsLive, statuses[0].IsComplete = false, false, false
+	status, err := getRecentStatus(time.Now().Add(time.Hour), func() (next *admin.Status, _ error) {
+		next, statuses = statuses[0], statuses[1:]
+		return next, nil
+	})
+	if err != nil || status.GetHealth() != admin.HealthDegraded {
+		t.Errorf("the health is %s (error %v), expected that after the election", status.GetHealth(), err)
 	}
 }

@@ -90,7 +90,7 @@ async function checkRestartedNode(page) {
 const scenarios = {
   real: checkRealCluster, large: checkLargeCluster, restart: checkRestartedNode, ...interactionScenarios,
 };
-const expectedError = scenario === "invalid_query" ? "status of 400" : "ERR_INTERNET_DISCONNECTED";
+const expectedError = scenario === "invalid_query" ? /status of (400|431)/ : /ERR_INTERNET_DISCONNECTED/;
 const isPhone = scenario === "phone";
 
 // Playwright's default arguments already turn off Chromium's background requests.
@@ -106,7 +106,7 @@ try {
   const errors = [];
   page.on("pageerror", (error) => errors.push(String(error)));
   page.on("console", (message) => {
-    if (message.type() === "error" && !message.text().includes(expectedError)) errors.push(message.text());
+    if (message.type() === "error" && !expectedError.test(message.text())) errors.push(message.text());
   });
   page.on("request", (request) => request.url().startsWith(url) || errors.push(`outside request: ${request.url()}`));
   await page.goto(url);

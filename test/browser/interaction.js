@@ -147,6 +147,9 @@ async function checkInvalidQuery(page) {
   }
   await page.fill("#key-search", '"z\\x');
   await waitForText(page, "#key-note", "expected a closing quote");
+  await page.route(/status\.json.*key=long/, (route) => route.fulfill({ status: 431 }));
+  await page.fill("#key-search", "long");
+  await waitForText(page, "#key-note", "the search is too long");
   assert.equal(await page.innerText("#health"), "unavailable");
 }
 
@@ -210,10 +213,21 @@ async function checkLongBadge(page) {
   await page.setViewportSize({ width: 1280, height: 900 });
   await refreshStatus(page, (status) => Object.assign(status.nodes[100], { state: "decommissioning" })
     && Object.assign(status.nodes[400], { state: "decommissioning" }));
-  await page.fill("#node-filter", "decommissioning");
+  await page.fill("#node-filter", "Decommissioning");
+  await waitForText(page, "#node-count", /^2 of/);
   await saveScreenshot(page, "long-badge");
   await page.fill("#node-filter", "");
   await requireNoOverflow(page, ".scroller:has(#nodes)");
+}
+
+/** @param {Page} page @returns {Promise<void>} */
+async function checkStaleSearch(page) {
+  await page.fill("#key-search", "m/00101/x");
+  await waitForBounds(page, "m/00101/", "m/00102/");
+  await page.route(/status\.json/, (route) => route.fulfill({ body: "no JSON" }));
+  await page.fill("#key-search", "m/00500/x");
+  await waitForText(page, "#health", "unknown");
+  assert.equal(await page.getAttribute("#key-map", "aria-valuetext"), "No range selected");
 }
 
 export const interactionScenarios = {
@@ -231,4 +245,5 @@ export const interactionScenarios = {
   unknown_figures: checkUnknownFigures,
   unresponsive_node: checkUnresponsiveNode,
   long_badge: checkLongBadge,
+  stale_search: checkStaleSearch,
 };

@@ -8,7 +8,7 @@ import { renderKeySpace } from "./keyspace.js";
 import { addNodeListeners, renderNodes } from "./nodes.js";
 import { getTextSelection, updateContent } from "./patch.js";
 import { renderHealth, renderSummary } from "./summary.js";
-import { encodeView, saveView } from "./view.js";
+import { encodeView, getViewParameter, saveView } from "./view.js";
 
 const pollMilliseconds = 5000;
 const debounceMilliseconds = 80;
@@ -26,7 +26,7 @@ const charts = [
     { label: "hot get", className: "hot", getValue: (point) => point.request_rates.hot_get },
     { label: "cold get", className: "cold", getValue: (point) => point.request_rates.cold_get },
     { label: "scan", className: "scan", getValue: (point) => point.request_rates.scan },
-    { label: "refused", className: "critical", getValue: (point) => point.failure_rate },
+    { label: "failed attempts", className: "critical", getValue: (point) => point.failure_rate },
   ] },
   { id: "hot-chart", formatValue: formatLatency, series: [
     { label: "write p99", className: "write", getValue: (point) => point.p99.write },
@@ -78,8 +78,9 @@ async function fetchStatus(query) {
   const url = `status.json?${narrowLayout.matches ? `cells=${narrowCellCount}&` : ""}${query}`;
   const response = await fetch(url, { signal: AbortSignal.timeout(requestTimeoutMilliseconds) });
   if (response.ok) return response.json();
-  const message = (await response.text()).trim() || `HTTP status ${response.status}`;
-  if (response.status === 400 && query) return { ...(await fetchStatus("")), query_error: message };
+  const isTooLong = response.status === 431;
+  const message = isTooLong ? "the search is too long" : (await response.text()).trim() || `HTTP status ${response.status}`;
+  if ((response.status === 400 || isTooLong) && query) return { ...(await fetchStatus("")), query_error: message };
   throw new Error(message);
 }
 
@@ -90,6 +91,11 @@ function renderError(cause) {
   updateContent("error-age", status ? `The data below is from ${formatTime(status.time)}.` : "");
   updateContent("error-cause", cause);
   renderHealth("unknown", "notice");
+  if (status && status.searched_key !== getViewParameter("key")) {
+    // The selection is the result of an earlier search.
+    for (const cell of status.key_map.cells) cell.is_selected = false;
+    renderKeySpace(status);
+  }
 }
 
 /** A hidden tab does not poll, so a forgotten one costs the cluster nothing. @returns {Promise<void>} */
@@ -99,6 +105,7 @@ async function refreshPage() {
   const requestNumber = ++latestRequestNumber;
   saveView();
   staleTimer ||= window.setTimeout(renderError, staleMilliseconds, `no response within ${staleMilliseconds / 1000} s`);
+  const key = getViewParameter("key");
   const result = await fetchStatus(encodeView()).catch((/** @type {Error} */ error) => error);
   if (requestNumber !== latestRequestNumber) return;
   pollTimer = window.setTimeout(refreshPage, pollMilliseconds);
@@ -109,7 +116,7 @@ async function refreshPage() {
   } else {
     main.classList.remove("stale");
     getElement("error").hidden = true;
-    status = result;
+    status = { ...result, searched_key: key };
     renderPage();
   }
 }

@@ -78,7 +78,7 @@ function compareNodes(a, b) {
 
 /** @param {Member} node @param {string} filter a number matches only the ID @returns {boolean} */
 function matchesFilter(node, filter) {
-  return /^\d+$/.test(filter) ? node.id === Number(filter) : `${node.address} ${node.zone} ${describeHealth(node)}`.includes(filter);
+  return /^\d+$/.test(filter) ? node.id === Number(filter) : `${node.address} ${node.zone} ${describeHealth(node)}`.toLowerCase().includes(filter.toLowerCase());
 }
 
 /** @param {Status} status @returns {void} */

@@ -28,6 +28,7 @@
  * @property {number} cost_seconds
  * @property {boolean} is_cost_partial
  * @property {{age_seconds: number, loss_seconds?: number}} [recovery_point]
+ * @property {string} [searched_key] set by the page to the search that this status answers
  * @property {string} [query_error] set by the page if the server refused the parameters of the view
  */
 
