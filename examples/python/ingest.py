@@ -53,12 +53,14 @@ def store_correction(client: Client, report: Report) -> None:
     stored = client.get(report.get_history_key())
     (state,) = client.batch_get([state_put.key])
     stored_reading = json.loads(stored)
+    if not isinstance(stored_reading, dict):
+        stored_reading = {"wh": stored_reading}  # An import can store bare numbers.
     known_readings = [*stored_reading.pop("replaced", []), stored_reading]
     if report.reading == stored_reading:
         client.write_atomically([state_put])  # An imported reading has no state.
     if report.reading in known_readings:
         return
-    if state and json.loads(state)["time"] == report.time:
+    if state and state[:STATE_VERSION_SIZE] == str(state_put.value).encode()[:STATE_VERSION_SIZE]:
         state_put = Put(state_put.key, state_put.value, if_value=state)
     client.write_atomically([Put(report.get_history_key(), encode_json({**report.reading, "replaced": known_readings}), if_value=stored), state_put])
 
@@ -102,7 +104,7 @@ def ingest_reports(client: Client) -> int:
             try:
                 if line.strip():
                     reports.append(parse_report(line))
-            except (KeyError, OverflowError, TypeError, ValueError) as error:
+            except (KeyError, OverflowError, RecursionError, TypeError, ValueError) as error:
                 print(f"line {line_number} is not stored: {error!r}", file=sys.stderr)
                 invalid_count += 1
         store_reports(client, reports)

@@ -8,6 +8,6 @@
 
 **Fix.** The tutorial, the manual and both examples use `h/20270131130000` and `{"wh":17.2}`. The sum is decimal. A key or value of another format, and a month without readings, are errors.
 
-**Cost.** Readings that the earlier ingest.py stored are reported, and must be stored again.
+**Cost.** Readings that the earlier ingest.py stored are reported, and must be stored again, and their old keys deleted.
 
 **Test.** `test_tutorial_and_examples_bill_imported_and_live_readings_exactly` in python/tests/test_examples.py runs the tutorial's own commands.

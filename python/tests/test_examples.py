@@ -51,7 +51,7 @@ def test_ingest_keeps_corrections_and_the_order_of_local_times(client, endpoints
 
 
 def test_ingest_stores_a_report_while_its_input_is_open(client, endpoints):
-    client.put("m/0003/00000001/h/20270109100000", '{"wh":1}')
+    client.put("m/0003/00000001/h/20270109100000", "1")
     with subprocess.Popen(INGEST_COMMAND, env=build_environment(endpoints), stdin=subprocess.PIPE, text=True) as process:
         print(format_reports("0003", [(1, "2027-01-09T10:00:00Z", 1)]), file=process.stdin, flush=True)
         wait_until(lambda: scan_values(client, "m/0003/00000001/state"))

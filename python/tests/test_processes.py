@@ -63,3 +63,15 @@ def test_infinite_timeout_works(endpoints):
             print(*client.with_timeout(timeout).batch_get(["process/other"]))
     """
     assert run_program(endpoints, source) == ["b'1'"] * 2
+
+
+def test_short_listing_of_threads_does_not_pass_for_a_stopped_grpc(endpoints):
+    source = """
+        import os
+        list_directory, short_listings = os.listdir, [[str(os.getpid())]] * 3
+        os.listdir = lambda path: short_listings.pop() if path == "/proc/self/task" and short_listings else list_directory(path)
+        os.register_at_fork(after_in_parent=lambda: print(len(short_listings), flush=True))
+        if os.fork() == 0:
+            os._exit(0)
+    """
+    assert run_program(endpoints, source) == ["0"]

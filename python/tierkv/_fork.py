@@ -23,14 +23,20 @@ class ChannelOwner(Protocol):
         """The next call opens another channel."""
 
 
-def _has_grpc_threads() -> bool:
-    """Also returns True on a system that does not list its threads."""
-    names = []
-    with contextlib.suppress(OSError):
-        for thread_id in os.listdir("/proc/self/task"):
-            with contextlib.suppress(OSError):  # The thread has ended.
-                names.append(Path("/proc/self/task", thread_id, "comm").read_text(errors="replace"))
-    return not names or any(name.startswith(_GRPC_THREAD_NAMES) for name in names)
+def _list_threads_without_grpc() -> set[str] | None:
+    """Returns the IDs of the process's threads, or None if one may be gRPC's, or if the system does not list them."""
+    python_ids = {str(thread.native_id) for thread in threading.enumerate()} | {str(threading.get_native_id())}
+    try:
+        thread_ids = set(os.listdir("/proc/self/task"))
+        for thread_id in thread_ids - python_ids:
+            name, _, fields = Path("/proc/self/task", thread_id, "stat").read_text(errors="replace").partition("(")[2].rpartition(") ")
+            # A new thread has its creator's name until it has run.
+            if name.startswith(_GRPC_THREAD_NAMES) or not fields.startswith("S"):
+                return None
+        # A listing omits threads if another one ends meanwhile.
+        return thread_ids if f"\nThreads:\t{len(thread_ids)}\n" in Path("/proc/self/status").read_text(errors="replace") else None
+    except OSError:
+        return None
 
 
 class _ForkGuard:
@@ -74,8 +80,10 @@ class _ForkGuard:
         for owner in self.owners:
             owner.close_channel()
         started_count, deadline = self._started_count, time.monotonic() + _SHUTDOWN_TIMEOUT_SECONDS
+        thread_ids = None
         while self._started_count == started_count:
-            if not _has_grpc_threads():
+            previous_ids, thread_ids = thread_ids, _list_threads_without_grpc()
+            if thread_ids and previous_ids and thread_ids <= previous_ids:
                 self._may_be_running = False
                 return
             if time.monotonic() > deadline:

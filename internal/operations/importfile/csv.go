@@ -15,8 +15,8 @@ import (
 // maxHeaderLine bounds the title lines above the header.
 const maxHeaderLine = 50
 
-// delimiterHintPattern matches the line with which Excel is told the delimiter.
-var delimiterHintPattern = regexp.MustCompile(`^"?sep=."?\s*$`)
+// remarkPattern matches a comment, and the line with which Excel is told the delimiter.
+var remarkPattern = regexp.MustCompile(`^(# |"?sep=."?\s*$)`)
 
 type csvReader struct {
 	lines   *lineReader
@@ -66,7 +66,7 @@ func newCSVReader(text *bufio.Reader, columns []string, hasTemplate bool, isRow 
 	return nil, errors.Join(fmt.Errorf("none of the first %d lines is a header with the columns %q", maxHeaderLine, columns), firstErr)
 }
 
-// parseHeader also finds the padding. Spaces are padding only if the header has one after every delimiter.
+// parseHeader also finds the padding. Spaces are padding only if the header has one after every delimiter within the line.
 func (r *csvReader) parseHeader(line []byte, delimiter byte, columns []string) (err error) {
 	r.header, r.names, r.parser = nil, map[string]bool{}, csvParser{delimiter: delimiter, skipsSpaces: true}
 	if err := r.parser.parseRecord(line, newLineSource(nil)); err != nil {
@@ -75,7 +75,11 @@ func (r *csvReader) parseHeader(line []byte, delimiter byte, columns []string) (
 	for _, field := range r.parser.fields {
 		r.header, r.names[string(foldName(&r.folded, field))] = append(r.header, string(field)), true
 	}
-	r.parser.skipsSpaces = delimiter != '\t' && len(r.header) > 1 && r.parser.paddedCount == len(r.header)-1
+	delimiterCount := len(r.header) - 1
+	if bytes.HasSuffix(trimLineEnding(line), []byte{delimiter}) {
+		delimiterCount--
+	}
+	r.parser.skipsSpaces = delimiter != '\t' && delimiterCount > 0 && r.parser.paddedCount == delimiterCount
 	r.indexes, r.isHex, err = findColumns(r.header, columns)
 	return err
 }
@@ -94,7 +98,7 @@ func newLineSource(lines [][]byte) func() ([]byte, error) {
 func (r *csvReader) checkTitles(titles [][]byte, isRow func(fields [][]byte, isHex []bool) bool) error {
 	fields := make([][]byte, len(r.indexes))
 	for index, line := range titles {
-		if r.parser.parseRecord(line, newLineSource(titles[index+1:])) != nil || r.isBlank() || len(r.parser.fields) != len(r.header) || delimiterHintPattern.Match(line) {
+		if r.parser.parseRecord(line, newLineSource(titles[index+1:])) != nil || r.isBlank() || len(r.parser.fields) != len(r.header) || remarkPattern.Match(line) {
 			continue
 		}
 		if r.selectFields(fields); isRow(fields, r.isHex) {

@@ -59,8 +59,15 @@ func decodeValues(columnType parquet.Type, encoding format.Encoding, data []byte
 
 func decodePlain(columnType parquet.Type, encoding format.Encoding, data []byte, count int) (valueList, error) {
 	var offsets []uint32
+	bitCount := bitCounts[columnType.Kind()]
+	if columnType.Kind() == parquet.FixedLenByteArray {
+		bitCount = 8 * columnType.Length()
+	}
 	if columnType.Kind() == parquet.ByteArray {
 		offsets = make([]uint32, 0, min(max(count, 0), maxPreallocatedCount)+1)
+	} else if encoding == format.Plain {
+		// fastparquet pads a page. Split streams have no padding, since their offsets depend on the count.
+		data = data[:min(len(data), (max(count, 0)*bitCount+7)/8)]
 	}
 	values, err := columnType.Decode(columnType.NewValues(make([]byte, 0, len(data)), offsets), data, parquet.LookupEncoding(encoding))
 	if err != nil {
@@ -68,12 +75,9 @@ func decodePlain(columnType parquet.Type, encoding format.Encoding, data []byte,
 	}
 	content, offsets := values.Data()
 	foundCount := len(offsets) - 1
-	if kind := columnType.Kind(); kind == parquet.FixedLenByteArray {
-		foundCount = len(content) / columnType.Length()
-	} else if kind != parquet.ByteArray {
-		foundCount = 8 * len(content) / bitCounts[kind]
+	if bitCount > 0 {
+		foundCount = 8 * len(content) / bitCount
 	}
-	// Some writers pad a plain page. The offsets of split streams depend on the count.
 	if count < 0 || foundCount < count || foundCount > count && encoding != format.Plain {
 		return valueList{}, fmt.Errorf("it has %d values, and its header counts %d", foundCount, count)
 	} else if columnType.Kind() == parquet.ByteArray {

@@ -131,6 +131,7 @@ func TestParquetIsDecodedExactlyOrRefused(t *testing.T) {
 		expected string
 	}{
 		{columnFile{element: integer, page: twoIntegers}, "[7 7 300 300] <nil>"},
+		{columnFile{element: format.SchemaElement{Type: thrift.New(format.FixedLenByteArray), TypeLength: thrift.New[int32](3)}, page: "abcdef" + strings.Repeat("\x00", 8)}, "[abc abc def def] <nil>"},
 		{columnFile{element: integer, page: twoIntegers, codec: format.Lz4}, "[7 7 300 300] <nil>"},
 		{columnFile{element: integer, encoding: format.RLEDictionary, dictionary: twoIntegers, page: "\x01\x03\x01"}, "[300 300 7 7] <nil>"},
 		{columnFile{element: integer, encoding: format.RLEDictionary, dictionary: twoIntegers, page: "\x01\x02\x01"}, "fewer values than its header"},

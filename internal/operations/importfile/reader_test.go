@@ -110,11 +110,18 @@ func TestCSVKeepsTheBytesOfFields(t *testing.T) {
 		"key\tvalue\na\t{\"wh\":17,\"l\":\"1\"}\n":     `{"wh":17,"l":"1"}`,
 		"key,value,note\r\na,3/4\" inlet,\"\r\n\"\r\n": `3/4" inlet`,
 		"note,key,value\r\n3/4\",a,\"1\r\n2\"\r\n":     "1\r\n2",
+		"key; value;\na; 2;\n":                         "2",
 		"Readings,\nkey,value\na,1\n":                  "1",
 	} {
 		if rows, err := readAll(Options{Format: rowformat.CSV, Prefix: []byte("a")}, content); err != nil || !slices.Equal(rows, []string{"a", expected}) {
 			t.Errorf("%q gives %q and the error %v, expected the value %q", content, rows, err, expected)
 		}
+	}
+}
+
+func TestCommentAboveTheHeaderIsNoRow(t *testing.T) {
+	if rows, err := readAll(Options{Format: rowformat.CSV, KeyTemplate: "m/{{key}}"}, "# meter, reading\nkey,value\n1,2\n"); err != nil || !slices.Equal(rows, []string{"m/1", "2"}) {
+		t.Errorf("the rows are %q and the error is %v", rows, err)
 	}
 }
 
