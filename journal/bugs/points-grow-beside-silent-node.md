@@ -8,7 +8,7 @@ Found by a model-run test on real processes.
 
 **Fix.** It stores a marker in the bucket for each node that reports, and a silent node keeps points only if it has one. Decommissioned nodes are not asked.
 
-**Rejected.** A field of the system state would work only after finalization.
+**Rejected.** A field of the system state would work only after finalization. A first version deleted the markers, but a failed DELETE can land after the next put.
 
 **Cost.** One HEAD per silent node and one listing, in a cycle with surplus points. Points that 0.4 has kept for a node are dropped if that node answers no cycle of 0.5.
 

@@ -135,8 +135,8 @@ func (s *service) putStateSlot(slot stateSlot, data []byte, deadline time.Time) 
 	if err := s.Objects.PutIfVersion(objstore.PriorityUpload, slot.name, data, slot.version, deadline); err != nil {
 		return err
 	}
-	stored, err := s.Objects.Get(objstore.PriorityUpload, slot.name, 0, -1, deadline)
-	if err == nil && !bytes.Equal(stored, data) {
+	stored, err := s.Objects.Read(recoverypoint.NewRecordRequest(objstore.PriorityUpload, slot.name, 0, -1), deadline)
+	if objstore.IsDamage(err) || err == nil && !bytes.Equal(stored, data) {
 		err = fmt.Errorf("%w: object %q differs from the %d bytes that were put", objstore.ErrConflict, slot.name, len(data))
 	}
 	return err

@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,6 +21,9 @@ const (
 	nodeStatusTimeout = 2 * time.Second
 	// maxKeptPointCount bounds the size of the system state, as the maximum of the setting recovery_points does.
 	maxKeptPointCount = 1000
+	// clearedMarkerSize is longer than a marker that is set, so that a truncated put counts as set. No marker is deleted,
+	// since a failed DELETE could land after the next put.
+	clearedMarkerSize = 16
 )
 
 // computeKeptPointCount returns system.AddRecoveryPoint.KeptCount, which drops no point while a node reports writes_lost.
@@ -47,23 +51,41 @@ func (c *collector) getMarkerPrefix() string {
 	return "nodes/" + c.ClusterID.String() + "/lost-writes-"
 }
 
-// markLostWrites records in the bucket for which nodes additional points are kept, since those may be down in a later cycle.
-func (c *collector) markLostWrites(nodeIDs []keyspace.NodeID) error {
-	for _, nodeID := range nodeIDs {
-		err := c.Objects.PutIfVersion(objstore.PriorityCollection, fmt.Sprint(c.getMarkerPrefix(), nodeID), []byte{0}, objstore.VersionAbsent, c.getDeadline())
-		if err != nil && !errors.Is(err, objstore.ErrConflict) {
-			return err
-		}
+// setMarker replaces a marker unless it has the given state. Its random content gives each put another version, so that
+// a late put fails its condition.
+func (c *collector) setMarker(name string, isSet bool) error {
+	attributes, wasSet, err := c.readMarker(name)
+	if err != nil || wasSet == isSet {
+		return err
 	}
-	return nil
+	data := binary.LittleEndian.AppendUint64(nil, c.Scheduler.Random().Uint64())
+	if !isSet {
+		data = append(data, make([]byte, clearedMarkerSize-len(data))...)
+	}
+	return c.Objects.PutIfVersion(objstore.PriorityCollection, name, data, attributes.Version, c.getDeadline())
 }
 
-// checkLostWriteMarkers reports whether one of silentIDs has a marker. Otherwise it deletes all markers.
+func (c *collector) readMarker(name string) (_ objstore.Attributes, isSet bool, _ error) {
+	attributes, err := c.Objects.GetAttributes(objstore.PriorityCollection, name, c.getDeadline())
+	if errors.Is(err, objstore.ErrNotFound) {
+		return objstore.Attributes{Version: objstore.VersionAbsent}, false, nil
+	}
+	return attributes, attributes.Size != clearedMarkerSize, err
+}
+
+// markLostWrites records in the bucket for which nodes additional points are kept, since those may be down in a later cycle.
+func (c *collector) markLostWrites(nodeIDs []keyspace.NodeID) (err error) {
+	for _, nodeID := range nodeIDs {
+		err = errors.Join(err, c.setMarker(fmt.Sprint(c.getMarkerPrefix(), nodeID), true))
+	}
+	return err
+}
+
+// checkLostWriteMarkers reports whether one of silentIDs has a marker that is set. Otherwise it clears all markers.
 func (c *collector) checkLostWriteMarkers(silentIDs []keyspace.NodeID) (isMarked bool, _ error) {
 	for _, nodeID := range silentIDs {
 		// A listing may be short.
-		_, err := c.Objects.GetAttributes(objstore.PriorityCollection, fmt.Sprint(c.getMarkerPrefix(), nodeID), c.getDeadline())
-		if !errors.Is(err, objstore.ErrNotFound) {
+		if _, isSet, err := c.readMarker(fmt.Sprint(c.getMarkerPrefix(), nodeID)); isSet || err != nil {
 			return true, err
 		}
 	}
@@ -71,11 +93,11 @@ func (c *collector) checkLostWriteMarkers(silentIDs []keyspace.NodeID) (isMarked
 	err := c.Objects.VisitObjects(objstore.PriorityCollection, c.getMarkerPrefix(), c.getDeadline, func(object objstore.ObjectInfo) {
 		names = append(names, object.Name)
 	})
-	if err == nil && len(names) > 0 {
-		err = c.Objects.Delete(objstore.PriorityCollection, names, c.getDeadline())
+	for _, name := range names {
+		err = errors.Join(err, c.setMarker(name, false))
 	}
 	if err != nil {
-		c.Logger.Warn("cannot delete the markers of lost writes", "error", err)
+		c.Logger.Warn("cannot clear the markers of lost writes", "error", err)
 	}
 	return false, nil
 }

@@ -37,8 +37,12 @@ func TestSilentNodeKeepsPointsOnlyIfItHasReportedLostWrites(t *testing.T) {
 		c.RequireNoError(member.Disk.Remove(retirement.RollbackFileName))
 		c.StartNode(member)
 		requirePointCount(2)
-		if markers := c.Bucket.ListObjects("nodes/" + c.ReadSystemState().ClusterID.String() + "/lost-writes-"); len(markers) > 0 {
-			t.Errorf("the markers %v remain", markers)
-		}
+
+		// The marker is cleared.
+		c.SetSetting("recovery_points", "10")
+		requirePointCount(3)
+		c.KillNode(member)
+		c.SetSetting("recovery_points", "2")
+		requirePointCount(2)
 	})
 }
