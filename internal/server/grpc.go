@@ -17,6 +17,7 @@ import (
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/routing/feedapi"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 	"github.com/curlew-grid/tierkv/internal/server/audit"
 	"github.com/curlew-grid/tierkv/internal/server/auth"
@@ -92,7 +93,8 @@ func NewGRPC(ctx context.Context, node Node, authenticator *auth.Authenticator) 
 		options = append(options, grpc.ChainUnaryInterceptor(authorizeCall), grpc.ChainStreamInterceptor(authenticateStream))
 	}
 	server.Server = rpcserver.NewServer(node.GetRouter().GetScheduler(), node, options...)
-	server.RegisterService(newKVDescription(), &kvService{router: node.GetRouter(), node: node})
+	feedMemory := feedapi.NewMemoryBudget(int(node.GetRouter().GetForwardingBudget().GetMemoryLimit() / feedMemoryDivisor))
+	server.RegisterService(newKVDescription(), &kvService{router: node.GetRouter(), node: node, feedMemory: feedMemory})
 	healthServer := health.NewServer()
 	grpc_health_v1.RegisterHealthServer(server, healthServer)
 	reflection.Register(server)

@@ -26,7 +26,9 @@ const (
 	cursorTimePerByte = 10 * time.Microsecond
 	// maxAttachedCursorSize keeps a cursor and the largest batch within 6 MiB.
 	maxAttachedCursorSize = 256 << 10
-	// memoryPerFeedStream covers the responses that one consumer has requested ahead.
+	// feedMemoryDivisor gives the share of the memory limit for the responses that all streams have requested ahead.
+	feedMemoryDivisor = 8
+	// memoryPerFeedStream leaves room for the copies of each stream's current batch.
 	memoryPerFeedStream = 64 << 20
 	minFeedStreamLimit  = 8
 )
@@ -92,7 +94,7 @@ func (s *kvService) openFeed(ctx context.Context, request *tierkvv1.ReadFeedRequ
 	options := feedapi.ReadOptions{
 		Cursor: []byte(request.GetCursor()), Snapshot: request.GetSnapshot(), Prefix: keyspace.Key(request.GetPrefix()), ShouldFollow: request.GetFollow(),
 		Part: feedmeta.Part{Index: int(request.GetPartIndex()), Count: int(request.GetPartCount())}, Consumer: request.GetConsumer(),
-		StallTimeout: feedapi.DefaultStallTimeout,
+		StallTimeout: feedapi.DefaultStallTimeout, Memory: s.feedMemory,
 	}
 	return rpc.NewFeedClient(ctx, s.router).OpenFeed(request.GetName(), options, func(span keyspace.Span) error { return authorizeFeedRead(ctx, span) })
 }

@@ -14,6 +14,7 @@ import (
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/version"
+	"github.com/curlew-grid/tierkv/internal/routing/feedapi"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 	"github.com/curlew-grid/tierkv/internal/routing/rpc"
 )
@@ -34,6 +35,7 @@ type kvService struct {
 	router          *router.Router
 	node            Node
 	feedStreamCount atomic.Int64
+	feedMemory      *feedapi.MemoryBudget
 }
 
 func (s *kvService) Get(ctx context.Context, request *tierkvv1.GetRequest) (*tierkvv1.GetResponse, error) {

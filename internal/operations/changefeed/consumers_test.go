@@ -3,6 +3,7 @@ package changefeed_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,6 +61,77 @@ func TestReadWithoutFollowReportsBucketOutage(t *testing.T) {
 		c.Bucket.SetFaults(objstore.Faults{})
 		if changes, err := consumer.ReadBatch(c.GetDeadline()); len(changes) != 1 || err != nil {
 			t.Errorf("after the outage the read gave %d changes and %v, expected one change", len(changes), err)
+		}
+	})
+}
+
+func TestSlowBucketLetsConsumerAdvance(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		copied := c.CreateFeed("all", "")
+		var expected []string
+		for _, key := range listKeys("k", 20) {
+			expected = putAndLog(c, expected, "v", key)
+			c.TierAll()
+		}
+		c.Bucket.SetFaults(objstore.Faults{LatencyP50: 3 * time.Second})
+		copied.Options.StallTimeout = feedapi.DefaultStallTimeout
+		requireLog(t, copied, expected...)
+	})
+}
+
+// splitIntoRanges returns a key of each range.
+func splitIntoRanges(c *nodetest.Cluster, rangeCount int) []string {
+	keys := listKeys("k", rangeCount)
+	var boundaries []keyspace.Key
+	for _, key := range keys[1:] {
+		boundaries = append(boundaries, keyspace.Key(key))
+	}
+	c.SplitAt(boundaries...)
+	return keys
+}
+
+func TestManyRangesWithoutQuorumDelayNoOther(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		keys := splitIntoRanges(c, 140)
+		c.CreateFeed("all", "")
+		c.PutValue("v", keys[len(keys)-1])
+		consumer, err := c.NewFeedClient().OpenFeed("all", feedapi.ReadOptions{}, nil)
+		c.RequireNoError(err)
+		defer consumer.Close()
+		var stoppedIDs []keyspace.RangeID
+		for _, info := range c.ListRanges()[:len(keys)-1] {
+			stoppedIDs = append(stoppedIDs, info.Descriptor.ID)
+		}
+		c.StopRanges(stoppedIDs...)
+		if changes, err := consumer.ReadBatch(c.Now().Add(time.Second)); len(changes) != 1 || err != nil {
+			t.Errorf("the read gave %d changes and %v, expected the change of the only range with a quorum", len(changes), err)
+		}
+	})
+}
+
+func TestSlowConsumerReadsAheadWithinItsMemoryBudget(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		const valueSize, budgetSize = 1 << 20, 8 << 20
+		keys := splitIntoRanges(c, 32)
+		c.CreateFeed("all", "")
+		c.PutValue(strings.Repeat("v", valueSize), keys...)
+		budget := feedapi.NewMemoryBudget(budgetSize)
+		for round := range 3 {
+			sentBefore := c.SumMetric("tierkv_feed_sent_bytes_total")
+			consumer, err := c.NewFeedClient().OpenFeed("all", feedapi.ReadOptions{Memory: budget}, nil)
+			c.RequireNoError(err)
+			changes, err := consumer.ReadBatch(c.GetDeadline())
+			c.Sleep(time.Second)
+			if size := c.SumMetric("tierkv_feed_sent_bytes_total") - sentBefore; len(changes) != 1 || err != nil || size < 3*valueSize || size > budgetSize {
+				t.Errorf("consumer %d has read %.0f bytes and %v, expected %d to %d", round, size, err, 3*valueSize, budgetSize)
+			}
+			consumer.Close()
+		}
+		// Polls of all nodes return more than fits, so some responses are dropped.
+		copied := c.NewFeedCopy("all", feedapi.ReadOptions{Memory: feedapi.NewMemoryBudget(1), ShouldFollow: true})
+		c.RequireNoError(copied.CatchUp(func() bool { return len(copied.Log) >= len(keys) }))
+		if len(copied.Contents) != len(keys) {
+			t.Errorf("the consumer has %d keys, expected %d", len(copied.Contents), len(keys))
 		}
 	})
 }

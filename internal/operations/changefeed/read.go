@@ -143,13 +143,16 @@ func (s *readServer) serveReadRange(target nodeapi.RangeTarget, request feedapi.
 	if request.IsProbe {
 		read.MaxBytes = 0
 	}
-	buffer := bytepool.Take(pageBufferBytes)
+	var buffer []byte
 	readRange := func() error {
 		view, term, isLeader := s.replicas.AcquireLeaderView(target.State.Descriptor.ID)
 		if !isLeader {
 			return kv.NewError(kv.StatusRetry, "node %d no longer leads range %d", s.NodeID, target.State.Descriptor.ID)
 		}
 		defer view.Release()
+		if buffer == nil && !request.IsProbe {
+			buffer = bytepool.Take(pageBufferBytes)
+		}
 		page, err := s.readPage(&view, read, buffer)
 		if !read.AvoidsBucket {
 			s.Admission.ChargeRunTime(admission.Feed, admission.EstimateTransfers(0, int64(page.ReadBytes)))

@@ -2,6 +2,7 @@ package namedsnapshot_test
 
 import (
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+	"github.com/curlew-grid/tierkv/internal/routing/snapshotapi"
 	"github.com/curlew-grid/tierkv/internal/tiering/gc"
 )
 
@@ -140,7 +142,10 @@ func TestOperationAndCrashAtEveryStepOfAnAttempt(t *testing.T) {
 						gate.namePart = ""
 						waitForSnapshot()
 						waitForOperation()
-						if c.ReadSystemState().Snapshots.Published[0].CreateTime > stepTime.UnixNano() {
+						if crash.name == "no_crash" && operation.name == "range_deletion" && step.name == "capture" {
+							// The deletion has preempted the first attempt.
+							expected = c.CopyExpected()
+						} else if c.ReadSystemState().Snapshots.Published[0].CreateTime > stepTime.UnixNano() {
 							if crash.name == "no_crash" {
 								t.Fatal("the first attempt failed")
 							} else if actual := c.ReadSnapshot("bill"); fmt.Sprint(actual) != fmt.Sprint(expected) {
@@ -190,5 +195,60 @@ func TestRangeDeletionResumesDuringAnOutageOfTheBucket(t *testing.T) {
 		c.Bucket.SetFaults(objstore.Faults{})
 		waitForSnapshot()
 		c.RequireSnapshot("bill", c.CopyExpected())
+	})
+}
+
+func TestRangeDeletionWaitsForShortUploadOfSnapshot(t *testing.T) {
+	runWithGate(t, func(c *nodetest.Cluster, gate *putGate) {
+		fillBothTiers(c)
+		expected := c.CopyExpected()
+		gate.namePart = "/data/"
+		waitForSnapshot := startTask(c, func() { c.CreateSnapshot("bill") })
+		c.WaitUntil("the upload begins", func() bool { return gate.isReached })
+		waitForDeletion := startTask(c, func() { c.DeleteRange(keyspace.NewPrefixSpan("c/")) })
+		c.Sleep(800 * time.Millisecond)
+		gate.namePart = ""
+		waitForSnapshot()
+		waitForDeletion()
+		replaceAllObjects(c)
+		c.RequireSnapshot("bill", expected)
+		c.RequireIntact()
+	})
+}
+
+func TestRangeDeletionPreemptsSlowUploadOfSnapshot(t *testing.T) {
+	runWithGate(t, func(c *nodetest.Cluster, gate *putGate) {
+		fillBothTiers(c)
+		gate.namePart = "/data/"
+		waitForSnapshot := startTask(c, func() { c.CreateSnapshot("bill") })
+		c.WaitUntil("the upload begins", func() bool { return gate.isReached })
+		response := c.Router.Execute(kv.Request{Kind: kv.KindDeleteRange, Key: []byte("c/"), End: []byte("c0")}, c.Now().Add(2500*time.Millisecond))
+		gate.namePart = ""
+		c.RequireNoError(response.GetError())
+		waitForSnapshot()
+		expected := c.CopyExpected()
+		maps.DeleteFunc(expected, func(key, _ string) bool { return strings.HasPrefix(key, "c/") })
+		c.RequireSnapshot("bill", expected)
+	})
+}
+
+func TestRangeDeletionsDoNotPreventSnapshot(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		c.CreateSnapshot("first")
+		c.Bucket.SetFaults(objstore.Faults{LatencyP50: 1500 * time.Millisecond})
+		isCreated := false
+		waitForLoad := startTask(c, func() {
+			for ; !isCreated; c.Sleep(100 * time.Millisecond) {
+				c.PutValue("value", "key")
+				c.DeleteRange(keyspace.NewPrefixSpan("c/"))
+			}
+		})
+		_, err := c.NewSnapshotClient().CreateSnapshot(snapshotapi.CreateOptions{Name: "bill", TTL: time.Hour}, func(string) bool { return false })
+		isCreated = true
+		c.RequireNoError(err)
+		waitForLoad()
+		if count := c.SumMetric("tierkv_named_snapshot_attempts_total", "failed"); count != 2 {
+			t.Errorf("%v attempts were preempted, expected 2", count)
+		}
 	})
 }

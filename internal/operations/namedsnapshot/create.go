@@ -3,6 +3,7 @@ package namedsnapshot
 import (
 	"fmt"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
@@ -13,6 +14,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/routing/rangewalk"
 	"github.com/curlew-grid/tierkv/internal/routing/snapshotapi"
+	"github.com/curlew-grid/tierkv/internal/tiering"
 	"github.com/curlew-grid/tierkv/internal/tiering/quorumclock"
 )
 
@@ -22,6 +24,8 @@ const (
 	collectCallTimeout = 15 * time.Second
 	// collectTimeout bounds the upload of the backlog.
 	collectTimeout = 30 * time.Minute
+	// maxPreemptionCount keeps a stream of range deletions from preventing every snapshot.
+	maxPreemptionCount = 2
 )
 
 // newAttemptError makes the caller begin another attempt.
@@ -62,14 +66,12 @@ func (s *service) serveCreate(target nodeapi.RangeTarget, request snapshotapi.Cr
 	case len(state.Snapshots.Published) >= getSnapshotLimit(request.Options):
 		return descriptor, fmt.Errorf("the cluster has %d snapshots, which is the limit; delete one first", len(state.Snapshots.Published))
 	}
-	readState, id := *state, snapshotmeta.ID(s.Scheduler.Random().Uint64()|1)
+	readState := *state
 	readState.Version = system.Version(request.SystemVersion)
-	if state, err = s.commitCommand(&readState, system.SnapshotCommand{SetAttempt: &id}); err != nil {
+	if state, err = s.beginAttempt(&readState); err != nil {
 		return descriptor, newAttemptError(err)
 	}
-	if descriptor, err = s.storeContent(state, request); err != nil {
-		// After a failure of this command, maintainCatalog ends the attempt.
-		_, _ = s.commitCommand(state, system.SnapshotCommand{SetAttempt: new(snapshotmeta.ID)})
+	if state, descriptor, err = s.repeatPreemptedAttempts(state, request); err != nil {
 		err = newAttemptError(err)
 	} else {
 		err = s.publishSnapshot(target, state, descriptor)
@@ -80,12 +82,44 @@ func (s *service) serveCreate(target nodeapi.RangeTarget, request snapshotapi.Cr
 		return descriptor, err
 	}
 	s.attempts.WithLabelValues("published").Inc()
-	s.Logger.Info("published a snapshot", "name", descriptor.Name, "id", id, "range_count", descriptor.RangeCount)
+	s.Logger.Info("published a snapshot", "name", descriptor.Name, "id", descriptor.ID, "range_count", descriptor.RangeCount)
 	return descriptor, nil
 }
 
+func (s *service) beginAttempt(state *system.State) (*system.State, error) {
+	return s.commitCommand(state, system.SnapshotCommand{SetAttempt: new(snapshotmeta.ID(s.Scheduler.Random().Uint64() | 1))})
+}
+
+// repeatPreemptedAttempts is storeContent, and ends an attempt that fails. After a range deletion has preempted one, it
+// uploads the backlog without a barrier, so that the next has little to upload. It returns the state of the last attempt.
+func (s *service) repeatPreemptedAttempts(state *system.State, request snapshotapi.CreateRequest) (*system.State, snapshotmeta.Descriptor, error) {
+	for preemptionCount := 0; ; preemptionCount++ {
+		descriptor, err := s.storeContent(state, request, preemptionCount < maxPreemptionCount)
+		if err == nil {
+			return state, descriptor, nil
+		}
+		// After a failure of this command, maintainCatalog ends the attempt.
+		ended, endErr := s.commitCommand(state, system.SnapshotCommand{SetAttempt: new(snapshotmeta.ID)})
+		if endErr != nil || !strings.Contains(err.Error(), preemptionMessage) {
+			return nil, descriptor, err
+		}
+		s.attempts.WithLabelValues("failed").Inc()
+		if err = s.uploadBacklog(request.Options.Prefix); err == nil {
+			state, err = s.beginAttempt(ended)
+		}
+		if err != nil {
+			return nil, descriptor, err
+		}
+	}
+}
+
+func (s *service) uploadBacklog(prefix keyspace.Key) error {
+	_, err := tiering.TierSpan(s.Router, snapshotmeta.Descriptor{Prefix: prefix}.GetSpan(), false, s.Scheduler.Now().Add(collectTimeout))
+	return err
+}
+
 // storeContent runs the attempt that began with state, up to its publication.
-func (s *service) storeContent(state *system.State, request snapshotapi.CreateRequest) (snapshotmeta.Descriptor, error) {
+func (s *service) storeContent(state *system.State, request snapshotapi.CreateRequest, isPreemptible bool) (snapshotmeta.Descriptor, error) {
 	descriptor := snapshotmeta.Descriptor{
 		ID: state.Snapshots.AttemptID, Name: request.Options.Name, ClusterID: state.ClusterID, Prefix: request.Options.Prefix, RequestID: request.RequestID,
 		IsTemporary: request.Options.IsTemporary,
@@ -96,7 +130,8 @@ func (s *service) storeContent(state *system.State, request snapshotapi.CreateRe
 	if err := s.renewOwnership(); err != nil {
 		return descriptor, err
 	}
-	if err := s.proposeBarriers(span, &rangestate.SnapshotBarrier{ID: descriptor.ID, SystemVersion: state.Version}); err != nil {
+	barrier := &rangestate.SnapshotBarrier{ID: descriptor.ID, SystemVersion: state.Version}
+	if err := s.proposeBarriers(span, releaseRequest{Barrier: barrier, IsPreemptible: isPreemptible}); err != nil {
 		return descriptor, err
 	}
 	descriptor.CreateTime = s.readClocks().Latest

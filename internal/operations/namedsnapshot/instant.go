@@ -9,7 +9,6 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
-	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
 
@@ -26,8 +25,8 @@ const (
 	releaseTimeout = 2 * time.Second
 )
 
-// proposeBarriers has the leaders of all ranges in span propose barrier at one instant.
-func (s *service) proposeBarriers(span keyspace.Span, barrier *rangestate.SnapshotBarrier) error {
+// proposeBarriers has the leaders of all ranges in span propose release.Barrier at one instant.
+func (s *service) proposeBarriers(span keyspace.Span, release releaseRequest) error {
 	for deadline := s.Scheduler.Now().Add(instantTimeout); ; {
 		backoff := roundInterval
 		nodeIDs, err := s.findLeaderNodes(span)
@@ -35,9 +34,9 @@ func (s *service) proposeBarriers(span keyspace.Span, barrier *rangestate.Snapsh
 			var tokens []holdToken
 			if tokens, err = s.holdWrites(nodeIDs, span); err == nil {
 				// This is the snapshot's instant.
-				return s.releaseWrites(nodeIDs, tokens, span, barrier)
+				return s.releaseWrites(nodeIDs, tokens, span, release)
 			}
-			_ = s.releaseWrites(nodeIDs, tokens, span, nil)
+			_ = s.releaseWrites(nodeIDs, tokens, span, releaseRequest{})
 			backoff = holdBackoff
 		}
 		if s.Scheduler.Now().After(deadline) {
@@ -82,11 +81,12 @@ func (s *service) holdWrites(nodeIDs []keyspace.NodeID, span keyspace.Span) ([]h
 }
 
 // releaseWrites fails early if the barriers cannot cover span. Only the collection of the manifests proves that they do.
-func (s *service) releaseWrites(nodeIDs []keyspace.NodeID, tokens []holdToken, span keyspace.Span, barrier *rangestate.SnapshotBarrier) error {
+func (s *service) releaseWrites(nodeIDs []keyspace.NodeID, tokens []holdToken, span keyspace.Span, release releaseRequest) error {
 	covered, deadline := make([][]keyspace.Span, len(nodeIDs)), s.Scheduler.Now().Add(releaseTimeout)
 	err := s.callEachNode(nodeIDs, "did not log its barriers", func(i int) (err error) {
-		if tokens[i] != 0 {
-			covered[i], err = router.CallNode(s.Router, releaseMethod, nodeIDs[i], releaseRequest{Token: tokens[i], Barrier: barrier}, deadline)
+		if request := release; tokens[i] != 0 {
+			request.Token = tokens[i]
+			covered[i], err = router.CallNode(s.Router, releaseMethod, nodeIDs[i], request, deadline)
 		}
 		return err
 	})

@@ -2,6 +2,8 @@ package namedsnapshot
 
 import (
 	"errors"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,6 +31,9 @@ const (
 	idleScanInterval = 10 * time.Second
 	// releaseChunkLength is the number of releases that are proposed in one millisecond.
 	releaseChunkLength = 8
+	// maxDeletionDelay is how long the range deletions of a node wait for an attempt that may be preempted.
+	maxDeletionDelay  = time.Second
+	preemptionMessage = "a range deletion has preempted the attempt"
 )
 
 var (
@@ -48,6 +53,8 @@ type releaseRequest struct {
 	Token holdToken `cbor:"1,keyasint"`
 	// Barrier is nil if another node has not confirmed its hold.
 	Barrier *rangestate.SnapshotBarrier `cbor:"2,keyasint,omitempty"`
+	// IsPreemptible lets a range release its barrier for a range deletion.
+	IsPreemptible bool `cbor:"3,keyasint,omitempty"`
 }
 
 type collectRequest struct {
@@ -71,6 +78,11 @@ type participant struct {
 
 	holdMutex *sched.Mutex
 	hold      *activeHold
+
+	// These are the snapshotmeta.ID of the last attempt that may be preempted, and of the last that this node has preempted.
+	preemptibleID, preemptedID atomic.Uint64
+	// blockedSince is when monitorBarriers first found the range deletions that still wait, or zero.
+	blockedSince time.Time
 }
 
 type activeHold struct {
@@ -136,6 +148,9 @@ func (p *participant) serveRelease(request releaseRequest) ([]keyspace.Span, err
 	p.holdSeconds.Add(p.Scheduler.Now().Sub(hold.startTime).Abs().Seconds())
 	if request.Barrier != nil {
 		p.replicas.PauseRangeChanges(0)
+		if request.IsPreemptible {
+			p.preemptibleID.Store(uint64(request.Barrier.ID))
+		}
 	}
 	return spans, nil
 }
@@ -143,7 +158,9 @@ func (p *participant) serveRelease(request releaseRequest) ([]keyspace.Span, err
 func (p *participant) serveCollect(target nodeapi.RangeTarget, request collectRequest) (captured capturedRange, _ error) {
 	state, rangeID := target.State, target.State.Descriptor.ID
 	for deadline := p.Scheduler.Now().Add(captureWait); ; {
-		if state.Snapshot == nil || state.Snapshot.Barrier.ID != request.ID {
+		if p.preemptedID.Load() == uint64(request.ID) {
+			return captured, kv.NewError(kv.StatusFailed, preemptionMessage)
+		} else if state.Snapshot == nil || state.Snapshot.Barrier.ID != request.ID {
 			return captured, kv.NewError(kv.StatusFailed, "range %d has no barrier: its leader has changed, or cannot upload", rangeID)
 		} else if !state.IsAwaitingCapture() {
 			break
@@ -178,10 +195,12 @@ func (p *participant) monitorBarriers() {
 	}
 }
 
-// releaseBarriers releases those of ended attempts, and those that would block range deletions during an outage of the bucket.
+// releaseBarriers releases those of ended attempts, and those that would block range deletions during an outage of the
+// bucket or a long upload.
 func (p *participant) releaseBarriers(state *system.State) (hasBarriers bool) {
 	replicas, releaseCount := p.Host.ListNonFollowers(), 0
 	defer nodeapi.StatusPool.ClearAndRecycle(replicas)
+	p.updatePreemption(replicas)
 	for i := range replicas {
 		rangeState := replicas[i].State
 		if rangeState.Snapshot == nil {
@@ -189,7 +208,7 @@ func (p *participant) releaseBarriers(state *system.State) (hasBarriers bool) {
 		}
 		hasBarriers = true
 		barrier := rangeState.Snapshot.Barrier
-		hasEnded := state.Version >= barrier.SystemVersion && state.Snapshots.AttemptID != barrier.ID
+		hasEnded := state.Version >= barrier.SystemVersion && state.Snapshots.AttemptID != barrier.ID || p.preemptedID.Load() == uint64(barrier.ID)
 		if replicas[i].IsLeader && (hasEnded || rangeState.IsAwaitingCapture() && p.Objects.IsUnavailable()) {
 			p.Host.Propose(rangeState.Descriptor.ID, &rangestate.Command{ReleaseSnapshot: &rangestate.ReleaseSnapshot{ID: barrier.ID}})
 			if releaseCount++; releaseCount%releaseChunkLength == 0 {
@@ -198,4 +217,20 @@ func (p *participant) releaseBarriers(state *system.State) (hasBarriers bool) {
 		}
 	}
 	return hasBarriers
+}
+
+// updatePreemption gives up a preemptible attempt once range deletions have waited for it for maxDeletionDelay.
+func (p *participant) updatePreemption(replicas []nodeapi.ReplicaStatus) {
+	id, now := p.preemptibleID.Load(), p.Scheduler.Now()
+	isBlocked := func(replica nodeapi.ReplicaStatus) bool {
+		return replica.HasBlockedDeletion && uint64(replica.State.Snapshot.Barrier.ID) == id
+	}
+	switch {
+	case !slices.ContainsFunc(replicas, isBlocked):
+		p.blockedSince = time.Time{}
+	case p.blockedSince.IsZero():
+		p.blockedSince = now
+	case now.Sub(p.blockedSince).Abs() >= maxDeletionDelay:
+		p.preemptedID.Store(id)
+	}
 }

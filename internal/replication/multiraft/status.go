@@ -74,7 +74,7 @@ func (s *hostedReplica) measureStatus() nodeapi.ReplicaStatus {
 		State: r.GetState(), Leader: r.GetLeaderNode(), Term: r.GetTerm(), AppliedIndex: r.GetApplied().Index, IsLeader: r.IsLeader(),
 		HotBytes: usage.HotBytes, OpenBytes: usage.OpenBytes, SealedBytes: usage.SealedBytes, OldestWriteAt: usage.OldestWriteAt, OperationCount: usage.OperationCount,
 	}
-	status.TombstoneSpan = s.tombstoneSpan
+	status.TombstoneSpan, status.HasBlockedDeletion = s.tombstoneSpan, r.HasBlockedDeletion()
 	status.HasDenseTombstones = s.tombstoneGeneration != 0 &&
 		!status.State.IsUploaded(s.tombstoneGeneration, status.State.Descriptor.Span)
 	for _, member := range status.State.Descriptor.Replicas {

@@ -117,6 +117,8 @@ type ReplicaStatus struct {
 	HasLargeDeletionMap bool
 	// HasDenseTombstones is set if scans are slowed by tombstones that compaction can drop only after their upload.
 	HasDenseTombstones bool
+	// HasBlockedDeletion is set, on a leader, if a range deletion waits for the capture of a named snapshot.
+	HasBlockedDeletion bool
 	// TombstoneSpan is where scans last met such tombstones, uploaded or not.
 	TombstoneSpan *TombstoneSpan
 	// HotBytes is all local data; it includes OpenBytes, of the open generation, and SealedBytes, of pending pairs.

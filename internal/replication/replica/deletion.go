@@ -148,3 +148,8 @@ func (r *Replica) GetDurableHot() HotTier {
 	hot.Version = hot.Version.AttachDeletions(r.durableDeletions)
 	return hot
 }
+
+// HasBlockedDeletion reports whether the range has refused a range deletion for the capture that it still awaits.
+func (r *Replica) HasBlockedDeletion() bool {
+	return r.state.IsAwaitingCapture() && r.state.Snapshot.Barrier.ID == r.blockingBarrier
+}

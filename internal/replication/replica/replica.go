@@ -8,6 +8,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/base/snapshotmeta"
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/versioncache"
@@ -96,6 +97,8 @@ type Replica struct {
 	loadCount     uint32
 	// durableDeletions are the range deletions of the stored hot list. hot.Version also has those applied since.
 	durableDeletions deletion.Map
+	// blockingBarrier is the last snapshot for which this leader has refused a range deletion.
+	blockingBarrier snapshotmeta.ID
 	// proposedDeletionBytes is the encoded size of the range deletions that this leader has proposed but not applied.
 	proposedDeletionBytes int64
 	// tableUsage caches the part of GetUsage that hot and state determine. It is zero after either has changed.

@@ -113,6 +113,7 @@ func (r *Replica) checkAdmission(call *kv.Call) kv.Response {
 	case call.DeduplicationTime < r.deduplicator.GetHorizon() || call.DeduplicationTime > freshStamp+kv.DeduplicationTime(maxStampLead.Milliseconds()):
 		return kv.Response{Status: kv.StatusStampExpired, DeduplicationTime: freshStamp}
 	case call.Kind == kv.KindDeleteRange && r.state.IsAwaitingCapture():
+		r.blockingBarrier = r.state.Snapshot.Barrier.ID
 		return kv.Response{Status: kv.StatusRetry, Message: "the range is uploading its part of a snapshot"}
 	case call.Kind == kv.KindDeleteRange && !r.hasRoomForDeletion(call.GetSpan()):
 		return kv.Response{Status: kv.StatusRetry, Message: DeletionBacklogMessage}

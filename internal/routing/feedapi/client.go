@@ -88,6 +88,8 @@ type ReadOptions struct {
 	ShouldFollow bool
 	// StallTimeout, unless zero, bounds the wait of a consumer without ShouldFollow while none of its ranges answers.
 	StallTimeout time.Duration
+	// Memory, unless nil, bounds the responses that the consumer holds.
+	Memory *MemoryBudget
 	// Consumer names the consumer in lists and metrics.
 	Consumer string
 }
@@ -146,7 +148,7 @@ func (c Client) OpenFeed(name string, options ReadOptions, authorize func(keyspa
 		return nil, err
 	}
 	consumer := newConsumer(c.Router, reference, cursor, options)
-	consumer.canCompressCursor = lookup.ClusterVersion >= version.Cluster5
+	consumer.hasVersion5 = lookup.ClusterVersion >= version.Cluster5
 	return consumer, nil
 }
 

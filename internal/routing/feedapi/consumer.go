@@ -30,14 +30,17 @@ const (
 	MaxReadCount = 1024
 
 	rangeTimeout, rangeCallCount = 3 * time.Second, 64
-	// A share whose range call has timed out moves to a queue of its own, so that it does not delay others.
+	// A share whose range answers, but whose reads are slow, moves to a queue of its own, so that it does not delay others.
 	stalledTimeout, stalledCallCount = 20 * time.Second, 16
+	// A probe returns no change, so ranges without a quorum can have many in progress.
+	probeCallCount = 1024
 )
 
 // callQueue holds shares that wait for the same kind of call.
 type callQueue struct {
 	// nodeID is zero in a queue for ReadRangeMethod.
 	nodeID        keyspace.NodeID
+	isProbe       bool
 	shares        []*share
 	inFlightCount int
 	// readCount is the number of shares in the next call.
@@ -49,6 +52,10 @@ type call struct {
 	queue     *callQueue
 	shares    []*share
 	startTime time.Time
+	memory    reservation
+	// The completer sets duration, and isDropped if the response had no memory.
+	duration  time.Duration
+	isDropped bool
 	// isCancelled is set once the shares have returned to their queue.
 	isCancelled bool
 }
@@ -63,11 +70,15 @@ type Consumer struct {
 	feed      Reference
 	span      keyspace.Span
 	options   ReadOptions
-	// canCompressCursor is set if every node reads such a cursor.
-	canCompressCursor bool
+	// hasVersion5 is set if every node reads compressed cursors and ReadRequest.IsProbe.
+	hasVersion5 bool
+	memory      memoryAccount
 
 	// idleShares have caught up. They wait for pollTime or, without ShouldFollow, are finished.
-	idleShares               []*share
+	idleShares []*share
+	// A share enters rangeQueue or stalledQueue only after its range has answered. One whose probe has failed waits in
+	// failedQueue for the next.
+	probeQueue, failedQueue  callQueue
 	rangeQueue, stalledQueue callQueue
 	nodeQueues               []*callQueue
 	queueByNode              map[keyspace.NodeID]*callQueue
@@ -88,6 +99,8 @@ func newConsumer(r *router.Router, feed Reference, cursor feedmeta.Cursor, optio
 		router: r, scheduler: scheduler, feed: feed, span: cursor.Positions.GetSpan(), options: options,
 		queueByNode: map[keyspace.NodeID]*callQueue{}, completions: sched.NewQueue[*call](scheduler),
 		rangeQueue: callQueue{readCount: 1}, stalledQueue: callQueue{readCount: 1}, pollTime: scheduler.Now(),
+		probeQueue: callQueue{readCount: 1, isProbe: true}, failedQueue: callQueue{readCount: 1, isProbe: true},
+		memory: memoryAccount{budget: options.Memory, expectedSize: initialResponseSize},
 	}
 	// Without routes, the first reads are sequential but still correct.
 	_ = r.LoadRoutes(c.span, scheduler.Now().Add(routesTimeout))
@@ -95,7 +108,7 @@ func newConsumer(r *router.Router, feed Reference, cursor feedmeta.Cursor, optio
 	if options.ShouldFollow {
 		c.idleShares = shares
 	} else {
-		c.rangeQueue.shares = shares
+		c.probeQueue.shares = shares
 	}
 	return c
 }
@@ -161,13 +174,21 @@ func (c *Consumer) startCalls(now time.Time) {
 	}
 	c.drainQueue(&c.rangeQueue, rangeCallCount, now, rangeTimeout)
 	c.drainQueue(&c.stalledQueue, stalledCallCount, now, stalledTimeout)
+	if c.hasVersion5 {
+		c.drainQueue(&c.probeQueue, probeCallCount, now, rangeTimeout)
+		c.drainQueue(&c.failedQueue, probeCallCount, now, rangeTimeout)
+	} else {
+		// A node of release 0.4 answers a probe with a page.
+		c.drainQueue(&c.probeQueue, rangeCallCount, now, rangeTimeout)
+		c.drainQueue(&c.failedQueue, stalledCallCount, now, stalledTimeout)
+	}
 }
 
 func (c *Consumer) pollIdleShares(now time.Time) {
 	shares := alignShares(c.idleShares, c.router.GetDirectory(), c.span)
 	c.pollTime = now.Add(min(max(time.Duration(len(shares))*pollTimePerShare, minPollInterval), maxPollInterval))
 	for _, s := range shares {
-		queue := &c.rangeQueue
+		queue := &c.probeQueue
 		if s.leaderID != 0 {
 			if queue = c.queueByNode[s.leaderID]; queue == nil {
 				queue = &callQueue{nodeID: s.leaderID, readCount: MaxReadCount}
@@ -183,7 +204,10 @@ func (c *Consumer) drainQueue(queue *callQueue, maxCallCount int, now time.Time,
 	for len(queue.shares) > 0 && queue.inFlightCount < maxCallCount {
 		count := min(len(queue.shares), queue.readCount)
 		next := &call{queue: queue, shares: queue.shares[:count:count], startTime: now}
-		request := ReadRequest{Span: c.span, Feed: c.feed, Part: c.options.Part, Reads: make([]RangeRead, count), CanJoinGroups: true}
+		if !(queue.isProbe && c.hasVersion5) && !c.memory.tryReserve(&next.memory, queue.inFlightCount == 0) {
+			return
+		}
+		request := ReadRequest{Span: c.span, Feed: c.feed, Part: c.options.Part, Reads: make([]RangeRead, count), CanJoinGroups: true, IsProbe: queue.isProbe}
 		request.CompleteUntil, request.IsGroup = findCompleteUntil(next.shares), next.shares[0].isGroup
 		for i, s := range next.shares {
 			request.Reads[i] = RangeRead{RangeID: s.rangeID, Positions: s.positions}
@@ -196,20 +220,30 @@ func (c *Consumer) drainQueue(queue *callQueue, maxCallCount int, now time.Time,
 			next.operation.Request.Key = []byte(next.shares[0].positions[0].Span.Start)
 		}
 		next.operation.Deadline = now.Add(timeout)
-		next.operation.Completer = router.CompleterFunc(func(*router.Operation) { c.completions.Push(next) })
+		next.operation.Completer = router.CompleterFunc(func(*router.Operation) { c.completeCall(next) })
 		queue.shares, queue.inFlightCount, c.calls = queue.shares[count:], queue.inFlightCount+1, append(c.calls, next)
 		c.router.Submit(next.operation)
 	}
 }
 
+// completeCall runs on a task of the router.
+func (c *Consumer) completeCall(completed *call) {
+	response := &completed.operation.Response
+	if size := len(response.Value); (!completed.queue.isProbe || size > maxUndroppedSize) && !c.memory.admitResponse(&completed.memory, size) {
+		response.Value, completed.isDropped = nil, true
+	}
+	completed.duration = c.scheduler.Now().Sub(completed.startTime)
+	c.completions.Push(completed)
+}
+
 // finishCall leaves the call's shares as they are if it fails, so that the cursor stays valid.
 func (c *Consumer) finishCall(completed *call) error {
-	if completed.isCancelled {
+	if c.memory.release(&completed.memory); completed.isCancelled {
 		return nil
 	}
 	var response ReadResponse
 	err := completed.operation.Response.GetError()
-	if err == nil {
+	if err == nil && !completed.isDropped {
 		err = c.decodeResponse(completed, &response)
 	}
 	status, queue := kv.GetStatus(err), completed.queue
@@ -220,20 +254,33 @@ func (c *Consumer) finishCall(completed *call) error {
 		c.router.GetDirectory().Update(*response.Route)
 		c.joinGroup(*response.DividedGroup)
 		return nil
+	case err == nil && completed.isDropped:
+		queue.shares = append(queue.shares, completed.shares...)
 	case err == nil:
-		c.stallDuration, c.stallErr = 0, nil
 		c.applyResults(completed, &response)
 	case c.router.IsClosed() || queue.nodeID == 0 && status != kv.StatusRetry:
 		return err
 	case queue.nodeID == 0:
-		c.stalledQueue.shares, c.stallErr = append(c.stalledQueue.shares, completed.shares...), err
+		c.retryShare(completed.shares[0], queue, err)
 	default:
 		// The router finds the new leaders, or gets the final error.
-		c.rangeQueue.shares, queue.shares = append(append(c.rangeQueue.shares, completed.shares...), queue.shares...), nil
+		c.probeQueue.shares, queue.shares = append(append(c.probeQueue.shares, completed.shares...), queue.shares...), nil
 	}
 	queue.inFlightCount--
 	c.calls = slices.DeleteFunc(c.calls, func(other *call) bool { return other == completed })
 	return nil
+}
+
+// retryShare follows the failure of a range call in queue.
+func (c *Consumer) retryShare(s *share, queue *callQueue, err error) {
+	next := &c.probeQueue
+	if c.stallErr, s.isSlow = err, !queue.isProbe; s.isGroup {
+		// A probe would divide it.
+		next = &c.stalledQueue
+	} else if queue.isProbe {
+		next = &c.failedQueue
+	}
+	next.shares = append(next.shares, s)
 }
 
 // decodeResponse also sets c.changes.
@@ -281,18 +328,23 @@ func (c *Consumer) applyResults(completed *call, response *ReadResponse) {
 		queue.shares, queue.readCount = append(queue.shares, unread...), len(response.Results)
 	} else if queue.nodeID != 0 {
 		queue.readCount = min(2*queue.readCount, MaxReadCount)
+	} else if queue.isProbe && completed.shares[0].isSlow || queue == &c.stalledQueue && completed.duration > rangeTimeout/2 {
+		queue = &c.stalledQueue
 	} else {
 		queue = &c.rangeQueue
+	}
+	if !completed.queue.isProbe || len(response.Changes) > 0 {
+		c.stallDuration, c.stallErr = 0, nil
 	}
 	for i, result := range response.Results {
 		s := completed.shares[i]
 		if result.LastSequence == 0 {
-			c.rangeQueue.shares = append(c.rangeQueue.shares, s)
+			c.probeQueue.shares = append(c.probeQueue.shares, s)
 			continue
 		}
-		s.isGroup = false
+		s.isGroup, s.isSlow = false, false
 		if rest := s.advanceTo(result); rest != nil {
-			c.rangeQueue.shares = append(c.rangeQueue.shares, rest)
+			c.probeQueue.shares = append(c.probeQueue.shares, rest)
 		}
 		// The first result is linearizable, so it bounds the changes that were acknowledged before the consumer's start.
 		if c.options.ShouldFollow || s.targetSequence == 0 {
@@ -311,9 +363,13 @@ func (c *Consumer) applyResults(completed *call, response *ReadResponse) {
 	}
 }
 
+func (c *Consumer) listQueues() []*callQueue {
+	return append([]*callQueue{&c.probeQueue, &c.failedQueue, &c.rangeQueue, &c.stalledQueue}, c.nodeQueues...)
+}
+
 func (c *Consumer) listShares() []*share {
-	shares := slices.Concat(c.idleShares, c.rangeQueue.shares, c.stalledQueue.shares)
-	for _, queue := range c.nodeQueues {
+	shares := slices.Clone(c.idleShares)
+	for _, queue := range c.listQueues() {
 		shares = append(shares, queue.shares...)
 	}
 	for _, pending := range c.calls {
@@ -332,7 +388,7 @@ func (c *Consumer) GetCursor() []byte {
 			cursor.Positions = feedmeta.AppendPosition(cursor.Positions, position)
 		}
 	}
-	if c.canCompressCursor {
+	if c.hasVersion5 {
 		return cursor.EncodeCompactly()
 	}
 	return cursor.Encode()
@@ -357,6 +413,7 @@ func (c *Consumer) sendReport(now time.Time) sched.Signal {
 func (c *Consumer) Close() {
 	for _, pending := range c.calls {
 		c.router.Cancel(pending.operation)
+		c.memory.release(&pending.memory)
 	}
 	if c.err == nil {
 		c.err = kv.NewError(kv.StatusInvalid, "the feed's reader is closed")

@@ -112,7 +112,7 @@ type ReadRequest struct {
 	CompleteUntil int64 `cbor:"6,keyasint,omitempty"`
 	// IsGroup asks ReadRangeMethod for all keys of a DividedGroup, in whichever ranges they are.
 	IsGroup bool `cbor:"7,keyasint,omitempty"`
-	// IsProbe asks ReadRangeMethod only to replace the sequence 0 by that of the feed's start.
+	// IsProbe asks ReadRangeMethod for a result without changes. That also replaces the sequence 0 by the feed's start.
 	IsProbe bool `cbor:"8,keyasint,omitempty"`
 }
 

@@ -13,6 +13,7 @@ func (c *Consumer) joinGroup(span keyspace.Span) {
 	c.calls = slices.DeleteFunc(c.calls, func(pending *call) bool {
 		if pending.isCancelled = slices.ContainsFunc(pending.shares, isOverlapping); pending.isCancelled {
 			c.router.Cancel(pending.operation)
+			c.memory.release(&pending.memory)
 			pending.queue.inFlightCount--
 			pending.queue.shares = append(pending.queue.shares, pending.shares...)
 		}
@@ -36,7 +37,7 @@ func (c *Consumer) joinGroup(span keyspace.Span) {
 		return outside
 	}
 	c.idleShares = cutOutGroup(c.idleShares)
-	for _, queue := range append([]*callQueue{&c.rangeQueue, &c.stalledQueue}, c.nodeQueues...) {
+	for _, queue := range c.listQueues() {
 		queue.shares = cutOutGroup(queue.shares)
 	}
 	sortShares(inside)

@@ -23,6 +23,8 @@ type share struct {
 	routesVersion directory.Version
 	// isGroup is set from Consumer.joinGroup until the share has caught up.
 	isGroup bool
+	// isSlow is set if the share's last call has failed, and was no probe.
+	isSlow bool
 }
 
 // advanceTo takes the positions of result, and returns a share of the keys that it does not cover, if any.

@@ -26,6 +26,8 @@ const (
 	getTimeout      = 10 * time.Second
 	// getCostBytes is charged to a page for each request to the bucket, so that small segments do not make it slow.
 	getCostBytes = 64 << 10
+	// maxPageDuration ends a page after the segment that reaches it, so that a slow bucket still lets a consumer advance.
+	maxPageDuration = time.Second
 )
 
 // ErrNeedsBucket is the error of a read with Request.AvoidsBucket.
@@ -81,6 +83,9 @@ type pageReader struct {
 	request *Request
 	page    Page
 	gap     error
+	// endTime is zero until the page reads the bucket. isLate is set once it has read a segment after that time.
+	endTime time.Time
+	isLate  bool
 	pairs   []rangestate.Pair
 	sources []hotSource
 }
@@ -89,7 +94,7 @@ type pageReader struct {
 // Other errors are those of the bucket, for which isHotError is false, or of the hot tables.
 func (r *Reader) ReadPage(view *nodeapi.View, request *Request, buffer []byte) (_ Page, isHotError bool, err error) {
 	p := &request.reader
-	if p.page, p.gap = (Page{Changes: buffer}), nil; p.request != request {
+	if p.page, p.gap, p.endTime, p.isLate = (Page{Changes: buffer}), nil, (time.Time{}), false; p.request != request {
 		p.Reader, p.request, p.store, p.addChange = r, request, r.services.Engine, p.appendChange
 	}
 	if p.positions, err = resolvePositions(view.State.Feeds, request.Feed.ID, request.Positions); err != nil {
@@ -158,7 +163,7 @@ func resolvePositions(feeds *rangestate.FeedState, id feedmeta.ID, positions fee
 	return positions, nil
 }
 
-func (p *pageReader) hasRoom() bool { return p.page.ReadBytes < p.request.MaxBytes }
+func (p *pageReader) hasRoom() bool { return p.page.ReadBytes < p.request.MaxBytes && !p.isLate }
 
 func (p *pageReader) appendChange(change feedmeta.Change) {
 	const overheadBytes = 16
@@ -179,10 +184,12 @@ func (p *pageReader) readSegments(segments changeindex.List, span keyspace.Span)
 			continue
 		} else if p.request.AvoidsBucket {
 			return ErrNeedsBucket
+		} else if p.endTime.IsZero() {
+			p.endTime = p.services.Scheduler.Now().Add(maxPageDuration)
 		}
 		content, err := p.readExtent(segment)
 		if err == nil && segment.Level == 0 {
-			p.page.ReadBytes += getCostBytes
+			p.page.ReadBytes, p.isLate = p.page.ReadBytes+getCostBytes, p.services.Scheduler.Now().After(p.endTime)
 			err = p.readChanges(clipped, segment.LastSequence, content)
 		} else if err == nil {
 			var children changeindex.List
