@@ -130,7 +130,10 @@ func addBatchFlags(command *cobra.Command) *batchRun {
 					return err
 				}
 			}
-			flushLines := func(isAtLineEnd bool) error { return cmp.Or(b.runCompleteLines(isAtLineEnd), output.Flush()) }
+			flushLines := func(isBatchEnd bool) (hasKeptLines bool, _ error) {
+				err := cmp.Or(b.runCompleteLines(isBatchEnd), output.Flush())
+				return b.isAtomic && len(b.atomic.open.lines) > 0, err
+			}
 			err = b.addInput(arguments, newFlushingReader(current.streamContext, input, flushLines))
 			if b.showsProgress {
 				b.printProgress(0)
@@ -188,10 +191,13 @@ func (b *batchRun) addInput(arguments []string, input *flushingReader) error {
 }
 
 // runCompleteLines runs the collected lines, except those of an atomic write that the next line may continue.
-func (b *batchRun) runCompleteLines(isAtLineEnd bool) error {
-	if b.isAtomic {
-		return b.atomic.runCompleteWrites(isAtLineEnd)
-	} else if len(b.lines) == 0 {
+func (b *batchRun) runCompleteLines(isBatchEnd bool) error {
+	switch {
+	case b.isAtomic && isBatchEnd:
+		return b.atomic.finishInput(nil)
+	case b.isAtomic:
+		return b.atomic.runClosed()
+	case len(b.lines) == 0:
 		return nil
 	}
 	return b.runLines()
@@ -203,7 +209,7 @@ func (b *batchRun) addLine(number int, text []byte) error {
 		line.err = line.request.Validate()
 	}
 	if b.isAtomic {
-		return b.atomic.addLine(line, isFeedLine(text))
+		return b.atomic.addLine(line)
 	}
 	request, maxCount := &line.request, kv.MaxBatchCount
 	if request.Kind == kv.KindGet {

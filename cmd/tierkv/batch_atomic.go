@@ -36,8 +36,6 @@ type atomicBatch struct {
 	openGroup []byte
 	// hasUnreadableKey is set if the last line may belong to the group of the next.
 	hasUnreadableKey bool
-	// hasFeedLine is set if `feed read` has printed the last line.
-	hasFeedLine bool
 
 	closed []*atomicWrite
 	// rounds has the valid ones of closed. Each is in the round after those of all earlier writes to its keys.
@@ -54,8 +52,7 @@ func newAtomicBatch(run *batchRun) (*atomicBatch, error) {
 	return &atomicBatch{run: run, rules: rules, nextRoundByKey: map[string]int{}}, err
 }
 
-func (a *atomicBatch) addLine(line batchLine, isFeedLine bool) error {
-	a.hasFeedLine = isFeedLine
+func (a *atomicBatch) addLine(line batchLine) error {
 	group, hasKey := a.rules.FindGroup(line.request.Key), len(line.request.Key) > 0
 	if line.err == nil {
 		line.err = keygroup.CheckMember(group, line.request.Key)
@@ -119,15 +116,6 @@ func (a *atomicBatch) closeWrite() error {
 		return a.runClosed()
 	}
 	return nil
-}
-
-// runCompleteWrites is called while the input is idle. `feed read` prints all lines of an atomic write at once, and its
-// cursor passes them when this returns.
-func (a *atomicBatch) runCompleteWrites(isAtLineEnd bool) error {
-	if a.hasFeedLine && isAtLineEnd {
-		return a.finishInput(nil)
-	}
-	return a.runClosed()
 }
 
 // finishInput runs the remaining lines. After readErr, the last atomic write may be incomplete.

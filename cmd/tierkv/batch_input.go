@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 
 	"github.com/go-json-experiment/json"
@@ -82,14 +81,6 @@ func decodeWriteJSON(line []byte) (write writeJSON, _ error) {
 		}
 	}
 	return write, nil
-}
-
-// feedLineEndPattern matches the field that `feed read` prints last.
-var feedLineEndPattern = regexp.MustCompile(`,"sequence":\d+}$`)
-
-func isFeedLine(line []byte) bool {
-	const maxEndSize = 40
-	return feedLineEndPattern.Match(line[max(len(line)-maxEndSize, 0):])
 }
 
 func formatJSON(value any) string {

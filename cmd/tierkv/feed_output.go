@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,8 +20,8 @@ var changeLinePattern = regexp.MustCompile(`^(\{("|$)|\d+\t)`)
 type feedOutput struct {
 	writer io.Writer
 	// file is nil unless the output is a regular file. reader is that file opened for reading, or nil if that has failed.
-	file, reader *os.File
-	hasWritten   bool
+	file, reader                *os.File
+	hasWritten, hasLockTimedOut bool
 
 	pipeDescriptor int
 	isPipe         bool
@@ -46,21 +47,30 @@ func (o *feedOutput) close() {
 }
 
 // writeLines never continues a line that a killed run has left in the file. The runs of several parts may share one.
-func (o *feedOutput) writeLines(ctx context.Context, lines []byte) error {
+func (o *feedOutput) writeLines(lines []byte) error {
 	if len(lines) == 0 {
 		return nil
 	}
 	if o.file != nil {
-		descriptor := int(o.reader.Fd())
-		_, lockErr := runInterruptibly(ctx, outputGracePeriod, func() (any, error) { return nil, unix.Flock(descriptor, unix.LOCK_EX) })
-		defer unix.Flock(descriptor, unix.LOCK_UN) //nolint:errcheck // The lock also ends with the process.
-		if err := o.finishLastLine(lockErr == nil); err != nil {
+		defer setLock(int(o.file.Fd()), unix.F_UNLCK) //nolint:errcheck // The lock also ends with the process.
+		if err := o.finishLastLine(o.tryLock()); err != nil {
 			return err
 		}
 	}
 	o.hasWritten = true
 	_, err := o.writer.Write(lines)
 	return err
+}
+
+// tryLock waits for another run's write. After one timeout it no longer waits, since the caller may hold the lock.
+func (o *feedOutput) tryLock() bool {
+	const timeout = time.Second
+	for startTime := time.Now(); setLock(int(o.file.Fd()), unix.F_WRLCK) != nil; time.Sleep(time.Millisecond) {
+		if o.hasLockTimedOut = o.hasLockTimedOut || time.Since(startTime) > timeout; o.hasLockTimedOut {
+			return false
+		}
+	}
+	return true
 }
 
 // finishLastLine removes a partial change, which a later run repeats. It ends any other text with a newline.

@@ -1,10 +1,13 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestFeedOutputNeverContinuesPartialLine(t *testing.T) {
@@ -27,7 +30,7 @@ func TestFeedOutputNeverContinuesPartialLine(t *testing.T) {
 			}
 			output := openFeedOutput(file, file)
 			if _, err = file.WriteString(test.content); err == nil {
-				err = output.writeLines(t.Context(), []byte(line))
+				err = output.writeLines([]byte(line))
 			}
 			if actual, _ := os.ReadFile(path); err != nil || string(actual) != test.expected {
 				t.Errorf("after %.60q the file has %.200q and the error is %v, expected %q", test.content, actual, err, test.expected)
@@ -35,5 +38,20 @@ func TestFeedOutputNeverContinuesPartialLine(t *testing.T) {
 			output.close()
 			_ = file.Close()
 		}
+	}
+}
+
+func TestFeedOutputWritesUnderItsCallersLocks(t *testing.T) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "changes"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	lockErr := errors.Join(unix.Flock(int(file.Fd()), unix.LOCK_EX), unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}))
+	output := openFeedOutput(file, file)
+	defer output.close()
+	err = errors.Join(lockErr, output.writeLines([]byte("1\n")), output.writeLines([]byte("2\n")))
+	if actual, _ := os.ReadFile(file.Name()); err != nil || string(actual) != "1\n2\n" {
+		t.Errorf("the file has %q and the error is %v, expected both lines", actual, err)
 	}
 }

@@ -156,7 +156,7 @@ func (r *feedRead) printChanges(signalContext context.Context, current invocatio
 				return err
 			}
 		}
-		if err := r.output.writeLines(current.streamContext, lines.Bytes()); err != nil {
+		if err := r.output.writeLines(lines.Bytes()); err != nil {
 			return err
 		}
 		if readErr != nil || time.Since(storeTime) >= cursorInterval {

@@ -14,6 +14,7 @@ import (
 
 // An empty pipe is an acknowledgement: `feed read` stores its cursor only while its output pipe is empty, and
 // `batch write` leaves a byte in its input pipe until it has applied all lines that it has read.
+// While `feed read` waits for that, it holds a lock on the pipe, which shows that no atomic write continues.
 
 const (
 	// flushDelay is how long collected lines wait for further input.
@@ -43,8 +44,15 @@ func pollDescriptor(descriptor int, events int16, timeout time.Duration) int16 {
 	return request[0].Revents
 }
 
+// setLock does not wait. Unlike flock(2), it does not conflict with a flock(1) around the command.
+func setLock(descriptor int, lockType int16) error {
+	return unix.FcntlFlock(uintptr(descriptor), unix.F_SETLK, &unix.Flock_t{Type: lockType})
+}
+
 // waitUntilEmpty waits for the reader of a pipe, for at most outputGracePeriod after ctx has ended.
 func waitUntilEmpty(ctx context.Context, descriptor int) error {
+	_ = setLock(descriptor, unix.F_WRLCK)   // Another writer of the pipe may hold it.
+	defer setLock(descriptor, unix.F_UNLCK) //nolint:errcheck // The lock also ends with the process.
 	for activeTime, isClosed := time.Now(), false; ; isClosed = pollDescriptor(descriptor, 0, pipePollInterval) != 0 {
 		switch count, err := countUnreadBytes(descriptor); {
 		case err != nil || count == 0:
@@ -59,23 +67,24 @@ func waitUntilEmpty(ctx context.Context, descriptor int) error {
 	}
 }
 
+// flushFunc processes the complete lines that were read. Unless isBatchEnd is set, it may keep those that the next can continue.
+type flushFunc func(isBatchEnd bool) (hasKeptLines bool, _ error)
+
 // flushingReader calls flush before it waits for a file, so that an idle input delays no line.
 type flushingReader struct {
 	ctx        context.Context //nolint:containedctx // Read has no parameter for it.
 	reader     io.Reader
 	descriptor int
 	isPipe     bool
-	// flush processes all complete lines that Read has returned. flushErr is its first error.
-	flush       func(isAtLineEnd bool) error
-	flushErr    error
-	isAtLineEnd bool
+	flush      flushFunc
+	flushErr   error
 	// flushTime is zero if Read has returned nothing since the last flush.
 	flushTime time.Time
 	// hasPeeked is set while the last byte that Read has returned is still in the pipe.
 	hasPeeked bool
 }
 
-func newFlushingReader(ctx context.Context, input io.Reader, flush func(isAtLineEnd bool) error) *flushingReader {
+func newFlushingReader(ctx context.Context, input io.Reader, flush flushFunc) *flushingReader {
 	r := &flushingReader{ctx: ctx, reader: &interruptibleReader{ctx: ctx, reader: input}, descriptor: -1, flush: flush}
 	if file, isFile := input.(*os.File); isFile {
 		_, r.isPipe = findPipe(file)
@@ -88,20 +97,37 @@ func (r *flushingReader) Read(output []byte) (count int, err error) {
 	if r.descriptor < 0 || len(output) == 0 {
 		return r.reader.Read(output)
 	}
-	if !r.flushTime.IsZero() && !r.waitForInput() {
-		if r.flushTime, r.flushErr = (time.Time{}), r.flush(r.isAtLineEnd); r.flushErr != nil {
-			return 0, r.flushErr
-		}
+	if r.flushErr = r.flushWhileIdle(); r.flushErr != nil {
+		return 0, r.flushErr
 	}
 	if r.isPipe {
 		count, err = r.readPipe(output)
 	} else {
 		count, err = r.reader.Read(output)
 	}
-	if r.isAtLineEnd = count > 0 && output[count-1] == '\n'; r.flushTime.IsZero() {
+	if r.flushTime.IsZero() {
 		r.flushTime = time.Now().Add(flushDelay)
 	}
 	return count, err
+}
+
+// flushWhileIdle returns once there is further input, a pipe has ended, or no line is left unprocessed.
+func (r *flushingReader) flushWhileIdle() error {
+	for !r.flushTime.IsZero() {
+		// A writer that holds the lock now adds nothing while the pipe has a byte.
+		isBatchEnd := r.isPipe && isLocked(r.descriptor)
+		if r.waitForInput() {
+			return nil
+		}
+		hasKeptLines, err := r.flush(isBatchEnd)
+		if r.flushTime = (time.Time{}); err != nil || !hasKeptLines || !r.isPipe || pollDescriptor(r.descriptor, 0, flushDelay) != 0 {
+			return err
+		} else if r.ctx.Err() != nil {
+			return fmt.Errorf("%w: %w", errBlocked, r.ctx.Err())
+		}
+		r.flushTime = time.Now()
+	}
+	return nil
 }
 
 // waitForInput returns false if there is no further input at flushTime, or a pipe has ended.

@@ -18,3 +18,9 @@ func peekByte(descriptor int, output []byte) (int, error) {
 	}
 	return unix.Read(scratch[0], output[:1])
 }
+
+// isLocked reports whether another descriptor holds a write lock.
+func isLocked(descriptor int) bool {
+	lock := unix.Flock_t{Type: unix.F_RDLCK}
+	return unix.FcntlFlock(uintptr(descriptor), unix.F_OFD_GETLK, &lock) == nil && lock.Type != unix.F_UNLCK
+}

@@ -32,7 +32,7 @@ func startPipedBatchWrite(t *testing.T) *feedOutput {
 func deliverLines(t *testing.T, output *feedOutput, lines string) error {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	if err := output.writeLines(ctx, []byte(lines)); err != nil {
+	if err := output.writeLines([]byte(lines)); err != nil {
 		t.Fatal(err)
 	}
 	return output.waitUntilDelivered(ctx)
@@ -63,7 +63,42 @@ func TestFlushingReaderReturnsEachByteOfPipeOnce(t *testing.T) {
 		defer writer.Close()
 		_, _ = io.Copy(writer, iotest.OneByteReader(strings.NewReader(expected)))
 	}()
-	if actual, err := io.ReadAll(newFlushingReader(t.Context(), reader, func(bool) error { return nil })); err != nil || string(actual) != expected {
+	if actual, err := io.ReadAll(newFlushingReader(t.Context(), reader, func(bool) (bool, error) { return false, nil })); err != nil || string(actual) != expected {
 		t.Errorf("the reader returned %d bytes and %v, expected the %d bytes of the input", len(actual), err, len(expected))
+	}
+}
+
+func TestOnlyWaitingFeedReadEndsAtomicWrite(t *testing.T) {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reader.Close()
+	defer writer.Close()
+	flushes := make(chan bool, 1<<16)
+	keepLines := func(isBatchEnd bool) (bool, error) {
+		flushes <- isBatchEnd
+		return !isBatchEnd, nil
+	}
+	go func() { _, _ = io.Copy(io.Discard, newFlushingReader(t.Context(), reader, keepLines)) }()
+	output := openFeedOutput(writer, writer)
+	if err := output.writeLines([]byte(`{"key":"m/1/a","value":"1","sequence":1}` + "\n")); err != nil {
+		t.Fatal(err)
+	}
+	for range 3 {
+		isBatchEnd := <-flushes
+		if count, _ := countUnreadBytes(output.pipeDescriptor); isBatchEnd || count != 1 {
+			t.Fatalf("a pause of the writer gave isBatchEnd=%t with %d unread bytes, expected false with 1", isBatchEnd, count)
+		}
+	}
+	if err := deliverLines(t, output, ""); err != nil {
+		t.Fatal(err)
+	}
+	var isBatchEnd bool
+	for len(flushes) > 0 {
+		isBatchEnd = <-flushes
+	}
+	if !isBatchEnd {
+		t.Error("the pipe was emptied before the last atomic write ended")
 	}
 }

@@ -10,8 +10,9 @@
 That also covers SIGKILL and a failing target, which sending the lines at a signal would not.
 
 **What cannot be fixed.** Any other reader takes lines before it processes them, and a pipe has no return channel: a reader that has processed a line and one that crashed after reading it look the same. The cursor still never passes lines that remain in the pipe. feed.md says so.
-With `--atomic`, idle input ends an atomic write only after a line of `feed read`; another producer may just be slow.
 
-**Test.** `TestPipeIsEmptyOnlyOnceBatchWriteHasAppliedItsLines`.
+**A wrong first version** let idle input end an atomic write after any line of `feed read`. A model-run check paused `feed read` inside a batch, and 14 of 15,000 writes were divided. `feed read` now holds a lock on the pipe while it waits, and only that ends the write. A mark in the output was rejected, since it changes what other readers get.
+
+**Test.** `TestPipeIsEmptyOnlyOnceBatchWriteHasAppliedItsLines`, `TestOnlyWaitingFeedReadEndsAtomicWrite`.
 
 **Cost.** Once a second and at its end, `feed read` waits until a pipe's reader has caught up. A parent that reads the pipe only after the command's exit now waits for ever, as it did with over 64 KiB of output.

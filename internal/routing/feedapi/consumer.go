@@ -204,7 +204,7 @@ func (c *Consumer) drainQueue(queue *callQueue, maxCallCount int, now time.Time,
 	for len(queue.shares) > 0 && queue.inFlightCount < maxCallCount {
 		count := min(len(queue.shares), queue.readCount)
 		next := &call{queue: queue, shares: queue.shares[:count:count], startTime: now}
-		if !(queue.isProbe && c.hasVersion5) && !c.memory.tryReserve(&next.memory, queue.inFlightCount == 0) {
+		if (!queue.isProbe || !c.hasVersion5) && !c.memory.tryReserve(&next.memory, queue.inFlightCount == 0) {
 			return
 		}
 		request := ReadRequest{Span: c.span, Feed: c.feed, Part: c.options.Part, Reads: make([]RangeRead, count), CanJoinGroups: true, IsProbe: queue.isProbe}
