@@ -10,7 +10,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/hotlist"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
-	"github.com/curlew-grid/tierkv/internal/storage/deletion"
 	"github.com/curlew-grid/tierkv/internal/storage/engine"
 	"github.com/curlew-grid/tierkv/internal/storage/manifest"
 	"github.com/curlew-grid/tierkv/internal/storage/table"
@@ -40,7 +39,7 @@ func CompareHotCopies(store *engine.Store, view nodeapi.View, yielder sched.Yiel
 	uploaded := acquireUploadedTables(store, view)
 	defer uploaded.Release()
 	isUnrelated := func(cold manifest.Reference) bool {
-		return cold.NewestGeneration != 0 && !cold.HasHotCopies(view.EvictedGenerations, deletion.Map{}) &&
+		return cold.NewestGeneration != 0 && len(cold.ListHotSpans(view.EvictedGenerations, state.GenerationFloors)) == 0 &&
 			!slices.ContainsFunc(uploaded.GetReferences(), func(hot engine.Reference) bool {
 				return hot.Generation <= cold.NewestGeneration && hot.Span.Overlaps(cold.Span)
 			})
@@ -78,7 +77,7 @@ func CompareHotCopies(store *engine.Store, view nodeapi.View, yielder sched.Yiel
 		case hot.hasEntry && bytes.Equal(hot.key, cold.key):
 			key, isDifferent = append(key[:0], hot.key...), hot.isTombstone != cold.isTombstone || !hot.isTombstone && !bytes.Equal(hot.value, cold.value)
 		default:
-			key, isDifferent = append(key[:0], cold.key...), cold.run.Find(cold.key).HasHotCopies(view.EvictedGenerations, state.GenerationFloors)
+			key, isDifferent = append(key[:0], cold.key...), cold.run.Find(cold.key).HasHotCopyOf(cold.key, view.EvictedGenerations, state.GenerationFloors)
 		}
 		if isDifferent {
 			return fmt.Errorf("%w at key %q", nodeapi.ErrHotCopiesDiffer, key)

@@ -16,6 +16,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/storage/deletion"
+	"github.com/curlew-grid/tierkv/internal/storage/engine"
 	"github.com/curlew-grid/tierkv/internal/storage/manifest"
 	"github.com/curlew-grid/tierkv/internal/storage/table"
 )
@@ -74,6 +75,9 @@ func (r *rebuilder) serveHashUnverifiedCopy(request rebuildRequest) (uint64, err
 	if views[0].UnverifiedGenerations.CountSpans() == 0 || request.Snapshot != nil {
 		return 0, errors.New("the replica has no unverified hot tables that the rebuild may use")
 	}
+	if views[0].DiffersFromBucket {
+		return 0, errors.New("the replica's hot tables differed from the bucket")
+	}
 	hash, err := r.hashReplacement(views[0].IncludeUnverified(), request.Reference)
 	if err != nil {
 		return 0, errors.New(err.Error())
@@ -83,6 +87,9 @@ func (r *rebuilder) serveHashUnverifiedCopy(request rebuildRequest) (uint64, err
 
 func (r *rebuilder) hashReplacement(view nodeapi.View, damaged manifest.Reference) (uint64, error) {
 	hash, pacer := uint64(0), r.Admission.NewPacer(admission.Upload)
+	if err := r.checkEntryCount(view, damaged, pacer); err != nil {
+		return 0, err
+	}
 	_, err := r.readReplacement(view, damaged, func(_ *rangestate.CommitCompaction, source runSource) error {
 		for source.entries.Next() {
 			key, value, isTombstone := source.entries.GetEntry()
@@ -94,6 +101,25 @@ func (r *rebuilder) hashReplacement(view nodeapi.View, damaged manifest.Referenc
 		return source.entries.GetError()
 	})
 	return hash | 1, err
+}
+
+// checkEntryCount fails if the reference shows its whole table, and the hot tables of its generations have fewer keys.
+func (r *rebuilder) checkEntryCount(view nodeapi.View, damaged manifest.Reference, pacer *admission.Pacer) error {
+	if damaged.Bytes != damaged.Table.Info.Size || damaged.LacksFirstKey() || view.State.Manifest.HasDeletedKeys(&damaged) {
+		return nil
+	}
+	references := slices.DeleteFunc(slices.Clone(view.Hot.GetReferences()), func(hot engine.Reference) bool {
+		return hot.Generation < damaged.Table.OldestGeneration || hot.Generation > damaged.NewestGeneration && damaged.NewestGeneration != 0
+	})
+	entries, count := r.Engine.NewIterator(references, view.Hot.GetDeletions(), damaged.Span, table.Forward), int64(0)
+	defer table.Close(entries)
+	for ; entries.Next(); count++ {
+		pacer.YieldIfDue()
+	}
+	if count < damaged.Table.Info.EntryCount {
+		return cmp.Or(entries.GetError(), fmt.Errorf("the hot tables have %d of the table's %d keys", count, damaged.Table.Info.EntryCount))
+	}
+	return entries.GetError()
 }
 
 // runRebuilds stores the replacement of each task's reference. The ranges' leaders propose the edits.

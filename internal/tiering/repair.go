@@ -97,7 +97,7 @@ func RepairReference(services *nodeapi.Services, state *rangestate.State, refere
 }
 
 // requestRebuild asks the live replicas in turn. Unverified hot tables count only if no replica has verified ones, and
-// if at least two replicas have them and all of those agree.
+// if no replica is down, at least two have them, and all of those agree.
 func requestRebuild(services *nodeapi.Services, state *rangestate.State, request rebuildRequest) (*rangestate.CommitCompaction, error) {
 	var failures []error
 	var hashes []uint64
@@ -122,7 +122,7 @@ func requestRebuild(services *nodeapi.Services, state *rangestate.State, request
 			hashes, unverifiedNode = append(hashes, hash), nodeID
 		}
 	}
-	if len(hashes) < min(2, len(state.Descriptor.Replicas)) || slices.Min(hashes) != slices.Max(hashes) {
+	if memberCount := len(state.Descriptor.Replicas); len(nodeIDs) < memberCount || len(hashes) < min(2, memberCount) || slices.Min(hashes) != slices.Max(hashes) {
 		return nil, errors.Join(failures...)
 	}
 	request.UnverifiedHash = hashes[0]

@@ -118,7 +118,7 @@ type NodeDescription struct {
 	// NewestClusterVersion is version.Cluster, or zero from release 0.3.
 	NewestClusterVersion int                  `cbor:"110,keyasint"`
 	Divergences          []nodeapi.Divergence `cbor:"11,keyasint,omitempty"`
-	// ReadinessBlockingReason is the error of Readiness.CheckNode or Readiness.CheckCluster.
+	// ReadinessBlockingReason is the error of Readiness.CheckNode or Readiness.CheckCluster, or names a pending comparison.
 	ReadinessBlockingReason string `cbor:"12,keyasint,omitempty"`
 	// LeaseFailure is set while the node refuses requests for lack of a lease.
 	LeaseFailure string `cbor:"13,keyasint,omitempty"`

@@ -100,14 +100,13 @@ func (h *hotListChecker) hashContents(view replica.View) (hash uint64, _ error) 
 		if err != nil {
 			return 0, err
 		}
-		hasHotCopies := reference.HasHotCopies(view.EvictedGenerations, state.GenerationFloors)
 		for _, entry := range entries {
 			if _, isHidden := cold[string(entry.key)]; isHidden || !reference.Span.Contains(entry.key) ||
 				state.Manifest.Deletions.Find(entry.key) > reference.Table.LastDeletion {
 				continue
 			}
 			cold[string(entry.key)] = entry.valueHash
-			if _, isHot := uploaded[string(entry.key)]; hasHotCopies && !isHot {
+			if _, isHot := uploaded[string(entry.key)]; !isHot && reference.HasHotCopyOf(entry.key, view.EvictedGenerations, state.GenerationFloors) {
 				return 0, fmt.Errorf("the hot tier lacks key %q of generation %d or later, which it has not evicted", entry.key, reference.Table.OldestGeneration)
 			}
 		}

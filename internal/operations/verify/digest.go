@@ -33,6 +33,8 @@ type digest struct {
 	ReadError string `cbor:"5,keyasint,omitempty"`
 	// IsBucketError is set if ReadError says nothing about those tables, because the bucket did not answer for one that overflowed.
 	IsBucketError bool `cbor:"6,keyasint,omitempty"`
+	// DiffersFromBucket is as in replica.HotTier.
+	DiffersFromBucket bool `cbor:"9,keyasint,omitempty"`
 }
 
 // listCompleteSpans returns the spans in which the replica has evicted nothing of generation.
@@ -51,6 +53,7 @@ type contentHash struct {
 func computeDigest(store *engine.Store, view nodeapi.View, yield func()) (digest, error) {
 	state := view.State
 	result := digest{StateHash: xxh3.Hash(codec.Marshal(state)), EvictedGenerations: view.EvictedGenerations, Span: state.Descriptor.Span}
+	result.DiffersFromBucket = view.DiffersFromBucket
 	hasData := map[keyspace.Generation]bool{}
 	// Range deletions can leave hundreds of references to one overflow table.
 	isVerified := map[engine.TablePosition]bool{}

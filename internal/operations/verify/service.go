@@ -221,6 +221,10 @@ func (s *service) compareReplicas(rangeID keyspace.RangeID) (state *rangestate.S
 			addProblem(ProblemHotData, replica.NodeID, fmt.Sprintf("node %d cannot read its hot tables: %s", replica.NodeID, current.ReadError))
 			continue
 		}
+		if current.DiffersFromBucket {
+			addProblem(ProblemDivergence, replica.NodeID, fmt.Sprintf("the hot tables that node %d has from release 0.4 differ from the bucket; "+
+				"reads skip them, and `tierkv range tier --evict` drops them", replica.NodeID))
+		}
 		// Every pair is compared, because each pair of replicas may have different generations in common.
 		for i, other := range digests {
 			if difference := findDifference(other, current); difference != "" {

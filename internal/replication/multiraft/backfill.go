@@ -180,7 +180,7 @@ func (s *hostedReplica) offerBackfill(request *backfillRequest) error {
 	}
 	offer.BackfillSpan, offer.Hot = span, replicarecord.Hot{
 		References: source.references, EvictedGenerations: view.EvictedGenerations,
-		UnverifiedGenerations: view.UnverifiedGenerations, HasUnverifiedField: true,
+		UnverifiedGenerations: view.UnverifiedGenerations, HasUnverifiedField: true, DiffersFromBucket: view.DiffersFromBucket,
 	}
 	m.outgoingSnapshots.setSource(offer.ID, source)
 	defer m.outgoingSnapshots.setSource(offer.ID, nil)
@@ -263,7 +263,7 @@ func (s *hostedReplica) finishBackfill(request *backfillRequest, offer *raftSnap
 				imported[i].LastDeletion = record.BackfillStart.LastDeletion
 			}
 			if !offer.Hot.HasUnverifiedField || offer.Hot.UnverifiedGenerations.CountSpans() > 0 {
-				record.UnverifiedGenerations = record.UnverifiedGenerations.RaiseAll(record.EvictedGenerations.Clip(offer.BackfillSpan))
+				record.AddUnverified(record.EvictedGenerations.Clip(offer.BackfillSpan), &offer.Hot)
 			}
 			record.References, record.EvictedGenerations = slices.Concat(record.References, imported), offer.Hot.EvictedGenerations
 		}

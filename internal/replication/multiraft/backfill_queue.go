@@ -24,6 +24,7 @@ type backfillQueue struct {
 	// cold has the replicas that wait, run, or sleep after a failure, with their failure counts.
 	cold         map[*hostedReplica]int
 	waiting      []*hostedReplica
+	uncompared   []keyspace.RangeID
 	taskCount    int
 	isAnnouncing bool
 }
@@ -31,10 +32,6 @@ type backfillQueue struct {
 // queueBackfill runs under the worker's mutex, for a cold replica.
 func (s *hostedReplica) queueBackfill() {
 	m := s.worker.manager
-	if s.replica.IsLeader() && !s.isLeavingColdLeadership {
-		s.isLeavingColdLeadership = true
-		m.Scheduler.Go(s.handOverColdLeadership)
-	}
 	q := &m.backfills
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -43,9 +40,24 @@ func (s *hostedReplica) queueBackfill() {
 	}
 	q.cold[s] = 0
 	m.appendBackfill(s)
-	if !q.isAnnouncing {
+	m.startAnnouncing()
+}
+
+// startAnnouncing requires the queue's mutex.
+func (m *Manager) startAnnouncing() {
+	if q := &m.backfills; !q.isAnnouncing {
 		q.isAnnouncing = true
 		m.Scheduler.Go(m.announceColdReplicas)
+	}
+}
+
+// setUncomparedRanges replaces the ranges that are announced as cold because their replicas await a comparison.
+func (m *Manager) setUncomparedRanges(rangeIDs []keyspace.RangeID) {
+	q := &m.backfills
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.uncompared = rangeIDs; len(rangeIDs) > 0 {
+		m.startAnnouncing()
 	}
 }
 
@@ -106,6 +118,7 @@ func (q *backfillQueue) listColdRanges() (rangeIDs []keyspace.RangeID) {
 	for s := range maps.Keys(q.cold) {
 		rangeIDs = append(rangeIDs, s.rangeID)
 	}
+	rangeIDs = append(rangeIDs, q.uncompared...)
 	slices.Sort(rangeIDs)
 	q.isAnnouncing = len(rangeIDs) > 0
 	return rangeIDs

@@ -171,7 +171,7 @@ func (m *Manager) applyMerge(left *checkpointJob, change *replica.BoundaryChange
 	left.setReferences(hotlist.SetLastIndex(hotlist.MergeReferences(left.hot.References, right.hot.References, merged), change.Position.Index))
 	left.hot.NeedsBackfill = left.hot.NeedsBackfill || right.hot.NeedsBackfill
 	left.hot.Deletions = deletion.Concatenate(left.hot.Deletions, right.hot.Deletions)
-	left.hot.UnverifiedGenerations = deletion.Concatenate(left.hot.UnverifiedGenerations, right.hot.UnverifiedGenerations)
+	left.hot.AddUnverified(right.hot.UnverifiedGenerations, &right.hot)
 	left.hot.EvictedGenerations = deletion.Concatenate(
 		left.hot.EvictedGenerations.Clip(leftState.Descriptor.Span), right.hot.EvictedGenerations.Clip(rightState.Descriptor.Span))
 	m.commitCheckpoints([]*checkpointJob{left}, replicarecord.ListRemovalChanges(attempt.RightID, replicarecord.MergedTombstone)...)

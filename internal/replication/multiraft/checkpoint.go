@@ -97,7 +97,7 @@ func (m *Manager) newHotTier(record replicarecord.Hot) replica.HotTier {
 func describeHotTier(version *engine.Version, record *replicarecord.Hot) replica.HotTier {
 	return replica.HotTier{
 		Version: version.AttachDeletions(record.Deletions), EvictedGenerations: record.GetEvictedGenerations(),
-		NeedsBackfill: record.NeedsBackfill, UnverifiedGenerations: record.UnverifiedGenerations,
+		NeedsBackfill: record.NeedsBackfill, UnverifiedGenerations: record.UnverifiedGenerations, DiffersFromBucket: record.DiffersFromBucket,
 	}
 }
 

@@ -194,7 +194,7 @@ func (s *hostedReplica) handOverColdLeadership() {
 	for {
 		isNeeded := false
 		s.runWithReplica(func(r *replica.Replica) {
-			isNeeded = r.IsLeader() && r.GetHot().NeedsBackfill
+			isNeeded = r.IsLeader() && r.GetHot().AvoidsLeadership()
 			if s.isLeavingColdLeadership = isNeeded; !isNeeded || r.IsTransferring() {
 				return
 			}

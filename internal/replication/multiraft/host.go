@@ -206,8 +206,9 @@ func (m *Manager) GetNodeLoad() nodeapi.NodeLoad {
 		IsUnconfirmed: !m.peers.IsConfirmed(nil) || m.floors.isWaiting.Load() || m.isAbstentionBlocking(),
 		IsCatchingUp:  m.isCatchingUp(), IsRolledBack: m.peers.GetRollbackError() != nil,
 		Degradation: health.Report.Verdict, UnreachablePeers: m.peers.ListUnreachablePeers(), OverloadedPeers: m.peers.ListOverloadedPeers(),
-		IsFreeingSpace:       health.IsFreeingSpace,
-		HasErasedCheckpoints: m.Checkpoints.IsErased(),
+		IsFreeingSpace:         health.IsFreeingSpace,
+		PendingComparisonCount: int(m.verification.pendingCount.Load()),
+		HasErasedCheckpoints:   m.Checkpoints.IsErased(),
 	}
 	load.ReplicaCount, load.LeaderCount = m.countReplicas()
 	return load

@@ -335,7 +335,11 @@ func (s *hostedReplica) NotifyChange() {
 	if s.replica.HasUnsavedDeletions() {
 		s.mayNeedCompaction, s.mayHaveEmptyReferences = true, true
 	}
-	if s.publishRoute(state); s.replica.GetHot().NeedsBackfill {
+	if s.publishRoute(state); s.replica.GetHot().AvoidsLeadership() && s.replica.IsLeader() && !s.isLeavingColdLeadership {
+		s.isLeavingColdLeadership = true
+		m.Scheduler.Go(s.handOverColdLeadership)
+	}
+	if s.replica.GetHot().NeedsBackfill {
 		s.queueBackfill()
 	}
 	if s.replica.GetHot().UnverifiedGenerations.CountSpans() > 0 {

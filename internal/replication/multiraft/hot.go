@@ -65,6 +65,7 @@ func (m *Manager) editHotLists(hostedReplicas []*hostedReplica, edit func(s *hos
 func newHotRecord(r *replica.Replica, hot replica.HotTier) replicarecord.Hot {
 	record := replicarecord.NewHot(hot.Version, hot.EvictedGenerations)
 	record.NeedsBackfill, record.UnverifiedGenerations, record.BackfillStart = hot.NeedsBackfill, hot.UnverifiedGenerations, r.GetBackfillStart()
+	record.DiffersFromBucket = hot.DiffersFromBucket
 	return record
 }
 

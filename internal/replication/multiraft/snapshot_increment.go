@@ -70,7 +70,7 @@ func (s *hostedReplica) planIncrement(offer *raftSnapshotOffer) (newer []engine.
 			hotlist.IsSelfContained(newer, offer.Hot.Deletions) && !engine.HasOverflowTable(hot.Version.GetReferences()) {
 			base = &snapshotBase{hot: newHotRecord(r, hot), version: hot.Version.Acquire(), isIncrement: true}
 			if keyspace.Generation(offer.Hot.UnverifiedGenerations.FindMax(span)) >= generation {
-				base.hot.UnverifiedGenerations = base.hot.UnverifiedGenerations.RaiseAll(offer.Hot.UnverifiedGenerations)
+				base.hot.AddUnverified(offer.Hot.UnverifiedGenerations, &offer.Hot)
 			}
 		}
 	}

@@ -85,7 +85,7 @@ func retainTables(own replicarecord.Hot, ownState *rangestate.State, offered rep
 		own.NeedsBackfill = own.NeedsBackfill || len(state.Manifest.Clip(unknown).Runs) > 0
 	}
 	own.NeedsBackfill = own.NeedsBackfill && offered.NeedsBackfill
-	own.UnverifiedGenerations = own.UnverifiedGenerations.RaiseAll(offered.UnverifiedGenerations)
+	own.AddUnverified(offered.UnverifiedGenerations, &offered)
 	return own
 }
 

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -29,7 +30,8 @@ type hotVerification struct {
 	compare func(nodeapi.View) error
 	// requestCount is zero while no task runs. It starts at 1, until compare is set.
 	requestCount atomic.Int64
-	replicaCount atomic.Int64
+	// replicaCount counts the unverified replicas, and pendingCount those of them in which no difference has been found.
+	replicaCount, pendingCount atomic.Int64
 }
 
 // verificationAttempts is the history of one replica's comparisons.
@@ -66,6 +68,7 @@ func (m *Manager) runVerification() {
 func (m *Manager) verifyDueReplicas(attempts map[*hostedReplica]*verificationAttempts) bool {
 	var leaders, followers []*hostedReplica
 	var count int64
+	var uncompared []keyspace.RangeID
 	m.visitReplicas(func(s *hostedReplica) {
 		hot := s.replica.GetHot()
 		if s.replica.GetState() == nil || hot.UnverifiedGenerations.CountSpans() == 0 {
@@ -73,6 +76,9 @@ func (m *Manager) verifyDueReplicas(attempts map[*hostedReplica]*verificationAtt
 		}
 		if count++; attempts[s] == nil {
 			attempts[s] = new(verificationAttempts)
+		}
+		if hot.AwaitsComparison() {
+			uncompared = append(uncompared, s.rangeID)
 		}
 		// A backfill changes which tables the reads skip.
 		if !hasEvictedUnverified(hot) && (hot.NeedsBackfill || m.Scheduler.Now().Before(attempts[s].nextTime)) {
@@ -84,6 +90,8 @@ func (m *Manager) verifyDueReplicas(attempts map[*hostedReplica]*verificationAtt
 		}
 	})
 	m.verification.replicaCount.Store(count)
+	m.verification.pendingCount.Store(int64(len(uncompared)))
+	m.setUncomparedRanges(uncompared)
 	due := append(leaders, followers[:min(len(followers), 4*verificationConcurrency)]...)
 	_ = sched.RunParallel(m.Scheduler, len(due), verificationConcurrency, func(index int) error {
 		s := due[index]
@@ -106,12 +114,11 @@ func (m *Manager) verifyDueReplicas(attempts map[*hostedReplica]*verificationAtt
 	return count > 0
 }
 
-// hasEvictedUnverified reports whether hot neither holds nor claims any of its UnverifiedGenerations.
+// hasEvictedUnverified reports whether hot has no table of its UnverifiedGenerations.
 func hasEvictedUnverified(hot replica.HotTier) bool {
-	return hot.EvictedGenerations.RaiseAll(hot.UnverifiedGenerations) == hot.EvictedGenerations &&
-		!slices.ContainsFunc(hot.Version.GetReferences(), func(reference engine.Reference) bool {
-			return deletion.Number(reference.Generation) <= hot.UnverifiedGenerations.FindMax(reference.Span)
-		})
+	return !slices.ContainsFunc(hot.Version.GetReferences(), func(reference engine.Reference) bool {
+		return deletion.Number(reference.Generation) <= hot.UnverifiedGenerations.FindMax(reference.Span)
+	})
 }
 
 var errHotListChanged = errors.New("the hot list has changed during its comparison")
@@ -127,7 +134,8 @@ func (s *hostedReplica) verifyHotTables() error {
 	}) {
 		return errReplicaRemoved
 	}
-	var floors deletion.Map
+	incomplete := hot.UnverifiedGenerations
+	var difference error
 	if !isEvicted && hot.NeedsBackfill {
 		return errHotListChanged
 	} else if !isEvicted {
@@ -135,26 +143,49 @@ func (s *hostedReplica) verifyHotTables() error {
 		if len(views) == 0 {
 			return errors.Join(errReplicaRemoved, err)
 		}
-		defer views[0].Release()
-		if err := m.verification.compare(views[0].IncludeUnverified()); err != nil {
-			return err
+		view := views[0].IncludeUnverified()
+		defer view.Release()
+		if difference = m.verification.compare(view); difference != nil && !errors.Is(difference, nodeapi.ErrHotCopiesDiffer) {
+			return difference
 		}
-		floors = views[0].State.GenerationFloors
+		incomplete = findUncomparedGenerations(view)
 	}
 	err := errHotListChanged
-	markVerified := func(_ *hostedReplica, record *replicarecord.Hot) bool {
+	recordResult := func(_ *hostedReplica, record *replicarecord.Hot) bool {
 		if s.replica.GetLoadCount() != loadCount || record.NeedsBackfill != hot.NeedsBackfill {
 			return false
 		}
-		// The comparison has not read what the floors hide.
-		for span, generation := range record.UnverifiedGenerations.ListSpans() {
-			for part, floor := range floors.Clip(span).ListSpans() {
-				record.EvictedGenerations = record.EvictedGenerations.RaiseSpan(part, min(generation, floor-1))
-			}
+		if record.DiffersFromBucket, err = difference != nil, difference; difference == nil {
+			record.EvictedGenerations, record.UnverifiedGenerations = record.EvictedGenerations.RaiseAll(incomplete), deletion.Map{}
 		}
-		record.UnverifiedGenerations, err = deletion.Map{}, nil
 		return true
 	}
-	m.waitUntil(stepTimeout, func() bool { return len(m.editHotLists([]*hostedReplica{s}, markVerified)) == 0 })
+	m.waitUntil(stepTimeout, func() bool { return len(m.editHotLists([]*hostedReplica{s}, recordResult)) == 0 })
 	return err
+}
+
+// findUncomparedGenerations returns the unverified generations in which a comparison cannot find a missing write: those
+// below the floors, and those of a cold table whose other writes are evicted. They must count as evicted, or a backfill
+// or snapshot that supplies the earlier generations would make reads rely on them.
+func findUncomparedGenerations(view replica.View) (uncompared deletion.Map) {
+	addSpan := func(span keyspace.Span, newest deletion.Number) {
+		for part, unverified := range view.UnverifiedGenerations.Clip(span).ListSpans() {
+			uncompared = uncompared.RaiseSpan(part, min(unverified, newest))
+		}
+	}
+	floors := view.State.GenerationFloors
+	for span, floor := range floors.ListSpans() {
+		addSpan(span, floor-1)
+	}
+	for reference := range view.State.Manifest.ListReferences() {
+		newest := deletion.Number(reference.NewestGeneration)
+		// A table of format version 1 may have no NewestGeneration.
+		if newest == 0 && reference.Table.OldestGeneration != 0 {
+			newest = math.MaxUint64
+		}
+		for _, span := range reference.Span.ListGaps(reference.ListHotSpans(view.EvictedGenerations, floors)) {
+			addSpan(span, newest)
+		}
+	}
+	return uncompared
 }

@@ -9,8 +9,10 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
+	"github.com/curlew-grid/tierkv/internal/routing/importapi"
 	"github.com/curlew-grid/tierkv/internal/storage/engine"
 )
 
@@ -67,8 +69,6 @@ func TestGapOfEarlierReleaseGivesNoWrongAnswer(t *testing.T) {
 				c.requireContentsOn(added)
 				c.WaitUntil("the node is ready", added.IsReady)
 				c.EvictAll()
-				c.PutValue("later", "c")
-				c.EvictAll()
 				c.requireUnverifiedCount(0)
 			})
 		})
@@ -84,6 +84,13 @@ func TestHotCopiesOfEarlierReleaseServeAfterTheirComparison(t *testing.T) {
 		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
 		c.upgradeNode(upgraded, 0)
 		c.requireUnverifiedCount(1)
+		if admin.WaitUntilRestartable(c.Router, func(error) {}, c.Now().Add(5*time.Second)) == nil {
+			t.Error("the next node may restart, although this one cannot serve its hot data")
+		}
+		_ = c.requestTransfer(leftKey, upgraded)
+		if c.Sleep(time.Second); c.describeRange(leftKey).Leader == upgraded.GetNodeID() {
+			t.Error("the unverified replica has kept the leadership")
+		}
 		c.Bucket.SetFaults(objstore.Faults{})
 		c.WaitUntil("no replica is unverified", func() bool { return c.SumMetric(unverifiedReplicasMetric) == 0 })
 		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
@@ -98,6 +105,8 @@ func TestLostObjectIsRebuiltFromUnverifiedCopiesOnlyIfTheyAgree(t *testing.T) {
 		t.Run(fmt.Sprint("gap ", hasGap), func(t *testing.T) {
 			runCluster(t, nodetest.Options{LogLevel: slog.LevelError + 1}, func(c testCluster) {
 				omitted := c.uploadGeneration(func() { c.PutValue("new", "c", "e") })
+				// The entry count of a clipped table proves nothing.
+				c.SplitAt("d")
 				name := c.GetManifest().Runs[0][0].Table.Object.GetName(c.ReadSystemState().ClusterID)
 				data, err := c.Bucket.Get(name, 0, -1, c.GetDeadline())
 				c.RequireNoError(errors.Join(err, c.Bucket.Delete([]string{name}, c.GetDeadline())))
@@ -120,6 +129,65 @@ func TestLostObjectIsRebuiltFromUnverifiedCopiesOnlyIfTheyAgree(t *testing.T) {
 					c.RequireNoError(c.Bucket.Put(name, data, c.GetDeadline()))
 				}
 				c.EvictAll()
+				c.requireUnverifiedCount(0)
+			})
+		})
+	}
+}
+
+func TestGapInPartlyEvictedTableIsNotExposedBySplit(t *testing.T) {
+	runCluster(t, nodetest.Options{LogLevel: slog.LevelError + 1}, func(c testCluster) {
+		c.DeleteRange(keyspace.UserSpan)
+		c.CollectGarbage()
+		c.PutValue("older", "b")
+		omitted := c.uploadGeneration(func() { c.PutValue("new", "e", "x") })
+		// The import hides the hot tables of a span inside the cold table.
+		client, rows := importapi.Client{Router: c.Router, Deadline: c.GetDeadline()}, map[string]string{"p1": "imported"}
+		c.RequireNoError(client.RunImport(importapi.Options{Prefix: "p", AllowsDeletedKeys: true}, importapi.NewMemoryInput(1, rows, 100)))
+		c.ExpectImported(rows)
+		upgraded := c.findFollower()
+		c.upgradeNode(upgraded, omitted)
+		c.Sleep(5 * time.Second)
+		c.SplitAt(boundary)
+		c.requireContentsOn(upgraded)
+		c.WaitUntil("the node is ready", upgraded.IsReady)
+		c.EvictAll()
+		c.requireUnverifiedCount(0)
+	})
+}
+
+func TestLostObjectIsNotRebuiltFromGapOfAllReplicas(t *testing.T) {
+	for _, isCompared := range []bool{false, true} {
+		t.Run(fmt.Sprint("compared ", isCompared), func(t *testing.T) {
+			runCluster(t, nodetest.Options{LogLevel: slog.LevelError + 1}, func(c testCluster) {
+				omitted := c.uploadGeneration(func() { c.PutValue("new", "c", "e") })
+				if isCompared {
+					c.SplitAt("d")
+				}
+				name := c.GetManifest().Runs[0][0].Table.Object.GetName(c.ReadSystemState().ClusterID)
+				data, err := c.Bucket.Get(name, 0, -1, c.GetDeadline())
+				c.RequireNoError(err)
+				c.Bucket.SetFaults(objstore.Faults{IsDown: !isCompared})
+				for _, member := range c.Nodes {
+					c.upgradeNode(member, omitted)
+				}
+				c.requireUnverifiedCount(3)
+				if isCompared && len(c.FindProblems()) != 3 {
+					t.Errorf("verify reports %v, expected a divergence of each replica", c.FindProblems())
+				}
+				c.Bucket.SetObject(name, nil)
+				c.Bucket.SetFaults(objstore.Faults{})
+				for _, member := range c.Nodes {
+					c.restartNode(member)
+				}
+				c.Sleep(time.Minute)
+				c.CollectGarbage()
+				if c.GetManifest().Runs[0][0].Table.Object.GetName(c.ReadSystemState().ClusterID) != name {
+					t.Error("the table was rebuilt")
+				}
+				c.Bucket.SetObject(name, data)
+				c.EvictAll()
+				c.requireUnverifiedCount(0)
 			})
 		})
 	}

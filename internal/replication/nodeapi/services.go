@@ -164,6 +164,8 @@ type NodeLoad struct {
 	ExportBytes int64 `cbor:"34,keyasint,omitempty"`
 	// HasErasedCheckpoints is set if another process has emptied a checkpoint file, so a restart retires the node.
 	HasErasedCheckpoints bool `cbor:"31,keyasint,omitempty"`
+	// PendingComparisonCount counts the replicas whose hot tables of release 0.4 await their comparison with the bucket.
+	PendingComparisonCount int `cbor:"-"`
 	// IsCatchingUp is set from a boot until the node holds the writes that it missed.
 	IsCatchingUp bool `cbor:"20,keyasint,omitempty"`
 	// Degradation is the node's verdict on itself.

@@ -265,7 +265,7 @@ func (r *Replica) getElectionRank() int {
 	if r.state == nil {
 		return 0
 	}
-	if r.hot.NeedsBackfill {
+	if r.hot.AvoidsLeadership() {
 		// A cold replica follows all voters that can be alive without the former leader.
 		return max(len(r.state.Descriptor.Replicas)-1, 0)
 	}

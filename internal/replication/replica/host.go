@@ -175,6 +175,8 @@ type View struct {
 	// EvictedGenerations is as in HotTier, but includes UnverifiedGenerations, whose tables the reads of Hot skip.
 	EvictedGenerations    deletion.Map
 	UnverifiedGenerations deletion.Map
+	// DiffersFromBucket is as in HotTier.
+	DiffersFromBucket bool
 	// storedEvictions is HotTier.EvictedGenerations, if there are UnverifiedGenerations.
 	storedEvictions deletion.Map
 	// Applied and TermStarts are as in Checkpoint.
@@ -193,7 +195,17 @@ type HotTier struct {
 	// UnverifiedGenerations gives each key the highest generation whose tables may differ from the manifest's. All of
 	// them are uploaded, so reads take them from the bucket until a comparison has passed.
 	UnverifiedGenerations deletion.Map
+	// DiffersFromBucket is set once a comparison of those tables has failed, here or on the replica that they came from.
+	DiffersFromBucket bool
 }
+
+// AwaitsComparison reports whether the replica has UnverifiedGenerations in which no difference has been found.
+func (h HotTier) AwaitsComparison() bool {
+	return h.UnverifiedGenerations.CountSpans() > 0 && !h.DiffersFromBucket
+}
+
+// AvoidsLeadership reports whether the replica's reads need the bucket for now, and those of other members may not.
+func (h HotTier) AvoidsLeadership() bool { return h.NeedsBackfill || h.AwaitsComparison() }
 
 // Release drops the view's hold on its hot tables and memtables.
 func (v View) Release() {

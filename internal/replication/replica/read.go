@@ -151,7 +151,7 @@ func (r *Replica) AcquireTables() View {
 	}
 	floors := r.state.GenerationFloors
 	if unverified := r.hot.UnverifiedGenerations; unverified.CountSpans() > 0 {
-		view.UnverifiedGenerations, view.storedEvictions = unverified, view.EvictedGenerations
+		view.UnverifiedGenerations, view.DiffersFromBucket, view.storedEvictions = unverified, r.hot.DiffersFromBucket, view.EvictedGenerations
 		view.EvictedGenerations = view.EvictedGenerations.RaiseAll(unverified)
 		for span, generation := range unverified.ListSpans() {
 			floors = floors.RaiseSpan(span, generation+1)

@@ -24,6 +24,8 @@ type Hot struct {
 	// Release 0.4 ignores both, and drops them with its next change of the list.
 	UnverifiedGenerations deletion.Map `cbor:"31,keyasint,omitzero"`
 	HasUnverifiedField    bool         `cbor:"32,keyasint,omitempty"`
+	// DiffersFromBucket is as in replica.HotTier.
+	DiffersFromBucket bool `cbor:"33,keyasint,omitempty"`
 	// BackfillStart, if set, keeps PruneDeletions from dropping what a backfill in progress needs.
 	BackfillStart *replica.BackfillStart `cbor:"-"`
 }
@@ -46,10 +48,17 @@ func (r *Hot) DistrustEarlierRelease(state *rangestate.State) {
 	}
 }
 
+// AddUnverified marks generations as unverified, because the list gains tables of them from source.
+func (r *Hot) AddUnverified(generations deletion.Map, source *Hot) {
+	r.UnverifiedGenerations = r.UnverifiedGenerations.RaiseAll(generations)
+	r.DiffersFromBucket = r.DiffersFromBucket || source.DiffersFromBucket
+}
+
 // ClipToSpan removes everything outside span.
 func (r *Hot) ClipToSpan(span keyspace.Span) {
 	r.References, r.Deletions = engine.ClipReferences(r.References, span), r.Deletions.Clip(span)
 	r.EvictedGenerations, r.UnverifiedGenerations = r.EvictedGenerations.Clip(span), r.UnverifiedGenerations.Clip(span)
+	r.DiffersFromBucket = r.DiffersFromBucket && r.UnverifiedGenerations.CountSpans() > 0
 }
 
 // PruneDeletions drops the deleted spans that no reference needs.

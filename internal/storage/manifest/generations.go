@@ -36,6 +36,22 @@ func (r *Reference) HasHotCopies(evicted, floors deletion.Map) bool {
 	return true
 }
 
+// HasHotCopyOf is HasHotCopies for one key of Span. That becomes the result for a reference that a split clips to it.
+func (r *Reference) HasHotCopyOf(key []byte, evicted, floors deletion.Map) bool {
+	oldest := max(r.RaisedGenerations.Find(key), deletion.Number(r.Table.OldestGeneration))
+	return r.Table.OldestGeneration != 0 && evicted.Find(key) < oldest && floors.Find(key) <= oldest
+}
+
+// ListHotSpans returns the parts of Span for whose keys HasHotCopyOf holds.
+func (r *Reference) ListHotSpans(evicted, floors deletion.Map) (spans []keyspace.Span) {
+	for span, oldest := range r.GetOldestGenerations().ListSpans() {
+		for _, unevicted := range evicted.ListSpansBelow(span, oldest) {
+			spans = append(spans, floors.ListSpansBelow(unevicted, oldest+1)...)
+		}
+	}
+	return spans
+}
+
 // CanBeRebuilt is HasHotCopies for a rebuild, which also reads the hot tables below floors if none of them can hold an
 // expired write of its generations. A floor can be that high after an import, or after the expiry of a table that spans a merge.
 func (r *Reference) CanBeRebuilt(evicted, floors deletion.Map) bool {
