@@ -6,10 +6,10 @@ Found by a model-run test on real processes.
 
 **Cause.** A merged range has no leader to compare logs with, so its replica is exported unless every former voter has excluded a rollback. One that is down or decommissioned never does. The export was whole, in hexadecimal, and outside the disk budget.
 
-**Fix.** Such an export has only the keys whose value the cluster lacks, which usually leaves no file. It may take half of the free space below the limit; otherwise the replica stays, and the node retries each minute. All exports count against the limit, and `status` reports `exports_kept`.
+**Fix.** Such an export has only the keys whose value the cluster lacks, which usually leaves no file. It may take half of the free space below the limit; otherwise it is compressed, and then takes about the space that the replica frees. A first version lacked that, and an independent check blocked the repair by overwriting every key. All exports count against the limit, and `status` reports `exports_kept`.
 
 **Rejected.** Skipping the export for a decommissioned voter would lose the writes of one that had served from an old copy first.
 
-**Cost.** One get for each hot key of the replica. If a get has no result in 10 s, the remaining keys are exported unread. Where most keys were overwritten or deleted since and do not fit, the replica still waits for the operator, with a warning in the log.
+**Cost.** One get for each hot key of the replica. If a get has no result in 10 s, the remaining keys are exported unread. A replica whose changed keys exceed half of the free space even when compressed waits for the operator, since it may be the last copy (I15); `status` reports `export_blocked`.
 
-**Test.** `TestMergedRangeOfAbsentVoterExportsOnlyChangedKeys`.
+**Test.** `TestMergedRangeOfAbsentVoterExportsOnlyChangedKeys`, `TestOverwrittenMergedRangeIsExportedWithinDiskLimit`.

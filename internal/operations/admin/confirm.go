@@ -64,6 +64,12 @@ func (s *Status) checkDisks(problems *problemList) {
 			"Send those writes again; see \"Lost writes\" in docs/copies.md for the keys in lost-writes/. Run `tierkv verify`. "+
 				"Then delete that directory and the file ROLLBACK in the data directory.")
 	}
+	if nodes := s.selectNodes(func(node *NodeInfo) bool { return node.Load.HasBlockedExport }); len(nodes) > 0 {
+		problems.addProblem("export_blocked", SeverityWarning,
+			"An obsolete replica of "+formatIDs("node", nodes)+" cannot be exported to lost-writes/, and stays. That can block a repair.",
+			"Give that node more space, or delete its earlier exports. If no node was restored from a copy of its disk, "+
+				"you can also start it on an empty directory.")
+	}
 	if nodes := s.selectNodes(func(node *NodeInfo) bool { return node.Load.ExportBytes > 0 && !node.Load.HasServedAfterRollback }); len(nodes) > 0 {
 		problems.addProblem("exports_kept", SeverityWarning,
 			"The directory lost-writes/ of "+formatIDs("node", nodes)+" has keys of replicas that could not be compared with their ranges. "+

@@ -67,7 +67,9 @@ func (m *Manager) refreshDiskLimit() (ballastBytes int64, err error) {
 		// An operator may have deleted them.
 		m.measureExports()
 	}
-	m.disk.SetLimit(diskbudget.ChooseLimit(configured, usableBytes, m.budget.retiredBytes.Load()+m.GetExportBytes()))
+	exportBytes := m.GetExportBytes()
+	m.disk.SetLimit(diskbudget.ChooseLimit(configured, usableBytes, m.budget.retiredBytes.Load()+exportBytes))
+	m.exports.countedBytes.Store(exportBytes)
 	m.disk.SetCapacity(diskbudget.ChooseLimit(totalBytes, usableBytes, 0))
 	usage := m.disk.MeasureUsage()
 	m.log.LimitSegmentSize(max(usage.Limit/128, diskbudget.MinSegmentBytes))

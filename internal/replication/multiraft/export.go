@@ -95,9 +95,9 @@ func (m *Manager) exportCapture(capture *replica.Capture, mayHaveUploaded bool) 
 	if err == nil {
 		err = m.replaceExportFile(baseName+writesSuffix, temporarySuffix, func(output io.Writer) error { return writeHotData(&view, tail, output) })
 	}
-	if err == nil && len(view.State.Purges)+len(tail.deletedSpans) > 0 {
+	if err == nil && len(tail.deletedSpans) > 0 {
 		err = m.replaceExportFile(baseName+deletionsSuffix, temporarySuffix, func(output io.Writer) error {
-			return writeDeletions(view.State, tail, output)
+			return writeDeletions(tail, output)
 		})
 	}
 	if err != nil || !mayHaveUploaded {
@@ -230,13 +230,10 @@ func writeHotData(view *replica.View, tail *exportedTail, output io.Writer) erro
 	return err
 }
 
-// writeDeletions lists spans that enclose the recent range deletions, which `tierkv batch write` cannot repeat.
-func writeDeletions(state *rangestate.State, tail *exportedTail, output io.Writer) error {
-	var spans []keyspace.Span
-	for _, purge := range state.Purges {
-		spans = append(spans, purge.Span)
-	}
-	for _, span := range append(spans, tail.deletedSpans...) {
+// writeDeletions lists the range deletions of tail, which `tierkv batch write` cannot repeat. The state has no record of the
+// applied ones: its purges are wider, and include span recoveries, imports and deletions that the cluster has too.
+func writeDeletions(tail *exportedTail, output io.Writer) error {
+	for _, span := range tail.deletedSpans {
 		line := exportedSpan{StartHex: hex.EncodeToString([]byte(span.Start)), EndHex: hex.EncodeToString([]byte(span.End))}
 		if err := json.NewEncoder(output).Encode(line); err != nil {
 			return err

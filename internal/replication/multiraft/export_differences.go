@@ -22,22 +22,19 @@ const (
 var errExportTooLarge = errors.New("the export needs more than half of the free space below the disk limit; " +
 	"raise disk_limit, or delete earlier exports")
 
-// differenceWriter exports the writes whose effect the cluster lacks, within the disk limit (I12).
+// differenceWriter exports the writes whose effect the cluster lacks.
 type differenceWriter struct {
-	manager        *Manager
-	output         io.Writer
-	remainingBytes int64
-	batch          []tailWrite
-	batchBytes     int
+	manager    *Manager
+	output     io.Writer
+	batch      []tailWrite
+	batchBytes int
 	// hasFailedRead is set once a get has had no result. All later writes then count as different, so that nothing waits (I5).
 	hasFailedRead bool
 	lineCount     int
 }
 
 func (m *Manager) newDifferenceWriter(output io.Writer) *differenceWriter {
-	load := m.GetNodeLoad()
-	// The limit reflects the latest exports only after its next refresh.
-	return &differenceWriter{manager: m, output: output, remainingBytes: (load.DiskLimit-load.DiskBytes)/2 - m.GetExportBytes()}
+	return &differenceWriter{manager: m, output: output}
 }
 
 func (w *differenceWriter) addWrite(key, value []byte, isDelete bool) error {
@@ -65,7 +62,7 @@ func (w *differenceWriter) flushWrites() error {
 			return response.GetError()
 		}) != nil
 	}
-	encoder := json.NewEncoder(w)
+	encoder := json.NewEncoder(w.output)
 	for index, write := range batch {
 		if isPresent[index] {
 			continue
@@ -78,7 +75,20 @@ func (w *differenceWriter) flushWrites() error {
 	return nil
 }
 
-func (w *differenceWriter) Write(data []byte) (int, error) {
+// limitedWriter keeps an export within the disk limit (I12).
+type limitedWriter struct {
+	output         io.Writer
+	remainingBytes int64
+}
+
+func (m *Manager) newLimitedWriter(output io.Writer) *limitedWriter {
+	// The limit reflects the latest exports only after its next refresh.
+	uncountedBytes := max(m.GetExportBytes()-m.exports.countedBytes.Load(), 0)
+	load := m.GetNodeLoad()
+	return &limitedWriter{output: output, remainingBytes: (load.DiskLimit - load.DiskBytes - uncountedBytes) / 2}
+}
+
+func (w *limitedWriter) Write(data []byte) (int, error) {
 	if w.remainingBytes -= int64(len(data)); w.remainingBytes < 0 {
 		return 0, errExportTooLarge
 	}

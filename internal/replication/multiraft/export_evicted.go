@@ -43,8 +43,10 @@ type pendingExports struct {
 	fileMutex *sched.Mutex
 	// comparisonMutex lets one export of a merged range at a time use the free space.
 	comparisonMutex *sched.Mutex
-	// byteCount is the size of LostWritesDirectory.
-	byteCount atomic.Int64
+	// byteCount is the size of LostWritesDirectory, and countedBytes what the disk limit has counted of it.
+	byteCount, countedBytes atomic.Int64
+	// blockedCount is the number of obsolete replicas that wait after a failed export.
+	blockedCount atomic.Int32
 
 	mutex  sync.Mutex
 	source *ColdSource
@@ -173,7 +175,7 @@ func (m *Manager) completeExport(source *ColdSource, baseName string, evicted ma
 		}
 	}()
 	writeAll := func(output io.Writer) error {
-		differences := m.newDifferenceWriter(output)
+		differences := m.newDifferenceWriter(m.newLimitedWriter(output))
 		for _, span := range spans {
 			if err := visitEntries(source.OpenManifest(evicted.Clip(span)), differences.addWrite); objstore.IsDamage(err) {
 				damage = err

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"cmp"
+	"compress/gzip"
 	"errors"
 	"io"
 	"slices"
@@ -24,17 +25,26 @@ func (s *hostedReplica) exportMergedReplica() error {
 	if m.waitUntil(stepTimeout/2, areVotersVerified); areVotersVerified() {
 		return nil
 	}
-	err := s.exportDifferences()
+	err := s.exportDifferences(false)
+	if errors.Is(err, errExportTooLarge) {
+		// That takes about the space which the replica's removal frees.
+		err = s.exportDifferences(true)
+	}
 	if err != nil {
+		m.exports.blockedCount.Add(1)
+		defer m.exports.blockedCount.Add(-1)
 		m.Logger.Warn("keeping the replica of a merged range, which may hold lost writes", "range", s.rangeID, "error", err)
 		m.Scheduler.Sleep(maxExportRetryDelay)
 	}
 	return err
 }
 
+// HasBlockedExport reports whether an obsolete replica stays because its export has failed. It can block a new replica.
+func (m *Manager) HasBlockedExport() bool { return m.exports.blockedCount.Load() > 0 }
+
 // exportDifferences exports the newest hot write of each key, unless the cluster has its effect. Without a loss, that
 // leaves only the keys that were changed since, and usually no file.
-func (s *hostedReplica) exportDifferences() error {
+func (s *hostedReplica) exportDifferences(isCompressed bool) error {
 	m := s.worker.manager
 	m.exports.comparisonMutex.Lock()
 	defer m.exports.comparisonMutex.Unlock()
@@ -51,9 +61,18 @@ func (s *hostedReplica) exportDifferences() error {
 		return err
 	}
 	view, name := capture.View.IncludeUnverified(), formatExportName(&capture.Checkpoint)+"-merged"+writesSuffix
+	if isCompressed {
+		name += ".gz"
+	}
 	err = m.replaceExportFile(name, temporarySuffix, func(output io.Writer) error {
+		output = m.newLimitedWriter(output)
+		finishOutput := func() error { return nil }
+		if isCompressed {
+			compressor := gzip.NewWriter(output)
+			output, finishOutput = compressor, compressor.Close
+		}
 		differences := m.newDifferenceWriter(output)
-		err := cmp.Or(visitNewestWrites(&view, tail, differences.addWrite), differences.flushWrites())
+		err := cmp.Or(visitNewestWrites(&view, tail, differences.addWrite), differences.flushWrites(), finishOutput())
 		if err == nil && differences.lineCount == 0 {
 			return errNoDifference
 		}

@@ -162,6 +162,8 @@ type NodeLoad struct {
 	HasPendingExport bool `cbor:"33,keyasint,omitempty"`
 	// ExportBytes is the size of the exports of lost writes.
 	ExportBytes int64 `cbor:"34,keyasint,omitempty"`
+	// HasBlockedExport is set while an obsolete replica stays because its export has failed.
+	HasBlockedExport bool `cbor:"35,keyasint,omitempty"`
 	// HasErasedCheckpoints is set if another process has emptied a checkpoint file, so a restart retires the node.
 	HasErasedCheckpoints bool `cbor:"31,keyasint,omitempty"`
 	// PendingComparisonCount counts the replicas whose hot tables of release 0.4 await their comparison with the bucket.

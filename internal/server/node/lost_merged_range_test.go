@@ -1,7 +1,10 @@
 package node_test
 
 import (
+	"bytes"
+	"compress/gzip"
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -90,4 +93,26 @@ func TestMergedRangeOfAbsentVoterExportsOnlyChangedKeys(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOverwrittenMergedRangeIsExportedWithinDiskLimit(t *testing.T) {
+	const diskLimit, keyCount = 64 << 20, 40
+	nodetest.Run(t, lostSplitOptions, func(c *nodetest.Cluster) {
+		c.Nodes[1].DiskLimit = diskLimit
+		witness, keys := c.Nodes[1], make([]string, keyCount)
+		for index := range keys {
+			keys[index] = fmt.Sprint("x", index)
+			c.PutValue(strings.Repeat("v", 400<<10), keys[index])
+		}
+		mergeWithoutWitness(c, false, func() {
+			c.KillNode(c.Nodes[0])
+			c.PutValue("changed", keys...)
+		})
+		reader, err := gzip.NewReader(strings.NewReader(readLostWrites(c, witness)))
+		c.RequireNoError(err)
+		lines, err := io.ReadAll(reader)
+		if c.RequireNoError(err); bytes.Count(lines, []byte("\n")) != keyCount || witness.GetHost().GetNodeLoad().ExportBytes > diskLimit/2 {
+			t.Errorf("the export has %d lines in %d bytes, expected %d lines", bytes.Count(lines, []byte("\n")), witness.GetHost().GetNodeLoad().ExportBytes, keyCount)
+		}
+	})
 }

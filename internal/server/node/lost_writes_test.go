@@ -127,6 +127,7 @@ func TestExportHasEvictedWritesAndOmitsDeletedKeys(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{LogLevel: slog.LevelError + 1}, func(c *nodetest.Cluster) {
 		restored, witness, lagging := c.Nodes[0], c.Nodes[1], c.Nodes[2]
 		ownerName := ownership.GetObjectName(c.ReadSystemState().ClusterID)
+		c.DeleteRange(keyspace.NewPrefixSpan("un"))
 		c.PutValue("common", "deleted", "unchanged")
 		c.EvictAll()
 		c.KillNode(lagging)

@@ -71,7 +71,7 @@ type member struct {
 func (m *member) GetNodeLoad() nodeapi.NodeLoad {
 	load := m.Manager.GetNodeLoad()
 	load.ShedShare, load.HasServedAfterRollback = m.balancer.GetShedShare(), m.hasRollbackRecord.Load()
-	load.HasPendingExport, load.ExportBytes = m.HasPendingExport(), m.GetExportBytes()
+	load.HasPendingExport, load.HasBlockedExport, load.ExportBytes = m.HasPendingExport(), m.HasBlockedExport(), m.GetExportBytes()
 	return load
 }
 
