@@ -161,6 +161,8 @@ func (p *Planner) PlanOperations(cluster *Cluster) []Operation {
 		p.balanceLeaderLoad(m)
 		m.returnLeaders()
 		m.balanceLeaders(dimensionLeaders)
+	} else if !cluster.IsBalancingPaused {
+		m.returnLeaders()
 	}
 	return m.operations
 }

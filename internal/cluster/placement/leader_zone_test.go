@@ -56,3 +56,15 @@ func TestLoadOutranksLeaderZones(t *testing.T) {
 		t.Fatalf("the nodes lead %v ranges after %d further transfers, expected at most %v and none", leaders, c.transferCount-transferCount, 30*overloadFactor)
 	}
 }
+
+func TestLeadersReturnToTheirZonesWithoutAutoBalance(t *testing.T) {
+	c := newTestCluster(t, 9, 3, 30, 3)
+	c.runUntilSettled()
+	c.Settings.AutoBalance = false
+	for index := range c.Ranges[1:] {
+		c.Ranges[1+index].Stats.LeaderZone = c.Nodes[0].Zone
+	}
+	if c.runUntilSettled(); c.countLeadersOutsideTheirZone() > 0 {
+		t.Errorf("%d leaders are outside their zones", c.countLeadersOutsideTheirZone())
+	}
+}

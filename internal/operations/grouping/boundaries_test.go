@@ -2,6 +2,7 @@ package grouping_test
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/operations/grouping"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/routing/zoneplan"
 )
 
 func (c cluster) listBoundaries() (boundaries []keyspace.Key) {
@@ -106,6 +108,25 @@ func TestAutomaticSplitsKeepGroupsWhole(t *testing.T) {
 		c.Sleep(2 * time.Minute)
 		for _, boundary := range c.listBoundaries() {
 			c.RequireNoError(keygroup.Rules{meterRule}.CheckBoundary(boundary))
+		}
+	})
+}
+
+func TestRealignmentKeepsLeaderZones(t *testing.T) {
+	runCluster(t, nodetest.Options{ZoneCount: 3}, func(c cluster) {
+		c.SplitAt("m/1/a", "m/1/s", "m/3/s", "m/5/s")
+		zones := map[keyspace.Key]string{"m/0/": "zone1", "m/1/b": "zone3", "m/2/": "zone2", "m/4/": "", "m/6/": "zone3"}
+		for _, key := range slices.Sorted(maps.Keys(zones)) {
+			_, err := router.CallRange(c.Router, zoneplan.SetMethod, key, zoneplan.Request{Span: keyspace.UserSpan, Zone: zones[key]}, c.GetDeadline())
+			c.RequireNoError(err)
+		}
+		c.setRule(meterRule)
+		zones["m/1/b"] = "zone2"
+		for _, key := range slices.Sorted(maps.Keys(zones)) {
+			described, err := router.CallRange(c.Router, zoneplan.DescribeMethod, key, zoneplan.Request{Span: keyspace.UserSpan}, c.GetDeadline())
+			if err != nil || described.LeaderZone != zones[key] {
+				t.Errorf("key %q has the leader zone %q (error %v), expected %q", key, described.LeaderZone, err, zones[key])
+			}
 		}
 	})
 }

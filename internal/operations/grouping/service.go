@@ -22,6 +22,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/routing/zoneplan"
 )
 
 const (
@@ -171,5 +172,23 @@ func (s *service) realignBoundary(boundary keyspace.Key) error {
 			return fmt.Errorf("move range %d: %w", left.Descriptor.ID, err)
 		}
 	}
+	if err := clearLeaderZones(r, keyspace.Span{Start: groupStart, End: boundary}, deadline); err != nil {
+		return fmt.Errorf("clear the leader zone at %q: %w", groupStart, err)
+	}
 	return admin.MergeAt(r, boundary, deadline)
+}
+
+// clearLeaderZones makes the ranges inside span take the leader zone of the range with which they merge on their right.
+func clearLeaderZones(r *router.Router, span keyspace.Span, deadline time.Time) error {
+	for key := span.Start; span.ContainsKey(key); {
+		described, err := router.CallRange(r, zoneplan.DescribeMethod, key, zoneplan.Request{Span: span}, deadline)
+		if err != nil || !span.ContainsSpan(described.Span) {
+			return err
+		} else if described.LeaderZone == "" {
+			key = described.Span.End
+		} else if _, err := router.CallRange(r, zoneplan.SetMethod, key, zoneplan.Request{Span: span, NextVersion: described.NextVersion}, deadline); err != nil {
+			return err
+		}
+	}
+	return nil
 }
