@@ -3,6 +3,7 @@ package kv
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 )
@@ -102,6 +103,14 @@ var OverloadedResponse = Response{Status: StatusRetry, Message: "the leader is o
 // IsOverloaded reports whether r is OverloadedResponse.
 func (r *Response) IsOverloaded() bool {
 	return r.Status == StatusRetry && r.Message == OverloadedResponse.Message
+}
+
+// DeletionLimitPrefix starts the refusal of a range deletion at a limit that only the bucket's return or an import's end lifts.
+const DeletionLimitPrefix = "range deletions are at their limit until "
+
+// IsAtDeletionLimit reports whether r is such a refusal, which a router does not retry.
+func (r *Response) IsAtDeletionLimit() bool {
+	return r.Status == StatusRetry && strings.HasPrefix(r.Message, DeletionLimitPrefix)
 }
 
 // Error is a status other than OK, with its explanation. A method handler returns one to choose its status; any other error is StatusFailed.

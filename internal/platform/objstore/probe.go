@@ -30,6 +30,14 @@ func (c *Client) PutIfVersion(priority Priority, name string, data []byte, expec
 	return nil
 }
 
+// ProbeOnce sends one HEAD for an object that need not exist, without a retry, and fails unless the bucket answers it within a second.
+func (c *Client) ProbeOnce(name string) error {
+	if _, err := c.store.GetAttributes(name, c.scheduler.Now().Add(time.Second)); !errors.Is(err, ErrNotFound) {
+		return err
+	}
+	return nil
+}
+
 // SetProbeFailure makes GetRecentFailure return err until the next call, which may pass nil.
 func (c *Client) SetProbeFailure(err error) {
 	c.activity.mutex.Lock()

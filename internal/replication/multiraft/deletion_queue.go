@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/platform/admission"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
@@ -41,6 +42,11 @@ type deletionQueue struct {
 	// heldSize is the part of size inside heldSpans, which are those of open imports at measuredAt.
 	heldSize  deletion.Size
 	heldSpans deletion.Map
+	// coldSize is that of the manifests' maps at measuredAt, of which those of fullRangeIDs had no room for the longest bounds.
+	coldSize     deletion.Size
+	fullRangeIDs []keyspace.RangeID
+	// failedProbeCallCount counts the first calls that arrived before a failed probe of the bucket.
+	failedProbeCallCount int
 }
 
 func (q *deletionQueue) enqueueCall(m *Manager, call *kv.Call) {
@@ -62,6 +68,7 @@ func (q *deletionQueue) enqueueCall(m *Manager, call *kv.Call) {
 func (q *deletionQueue) advanceQueue() *kv.Call {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.failedProbeCallCount = max(q.failedProbeCallCount-1, 0)
 	if q.calls[0], q.calls = (nil), q.calls[1:]; len(q.calls) == 0 {
 		return nil
 	}
@@ -73,7 +80,9 @@ func (q *deletionQueue) deliverCalls(m *Manager, first *kv.Call) {
 		isWithinBudget, isHeld := q.checkBudget(m), q.heldSpans.OverlapsSpan(call.GetSpan(), 0)
 		if isHeld && !m.fitsDeletionBudget(q.heldSize.Add(q.heldSize)) {
 			// No compaction prunes these, so they leave half of the budget to those of other keys.
-			call.Complete(kv.Response{Status: kv.StatusRetry, Message: "too many range deletions await the end of an open import"})
+			call.Complete(kv.Response{Status: kv.StatusRetry, Message: kv.DeletionLimitPrefix + "the open import of these keys ends"})
+		} else if q.needsBucket(m, call, isWithinBudget) {
+			call.Complete(kv.Response{Status: kv.StatusRetry, Message: kv.DeletionLimitPrefix + "the bucket is available for a compaction"})
 		} else if isWithinBudget {
 			if isHeld {
 				q.heldSize = q.heldSize.Add(deletion.MeasureSpan(call.GetSpan()))
@@ -85,6 +94,24 @@ func (q *deletionQueue) deliverCalls(m *Manager, first *kv.Call) {
 			call.Complete(kv.Response{Status: kv.StatusRetry, Message: replica.DeletionBacklogMessage})
 		}
 	}
+}
+
+// needsBucket reports whether the manifests' range deletions leave no room for call, and no compaction can prune them now.
+func (q *deletionQueue) needsBucket(m *Manager, call *kv.Call, isWithinBudget bool) bool {
+	isFull := !isWithinBudget && !m.fitsDeletionBudget(q.coldSize.Add(q.coldSize)) || slices.Contains(q.fullRangeIDs, call.RangeID)
+	if !isFull || m.ProbeBucket == nil || m.IsBucketHealthy() {
+		return false
+	}
+	// The node learns of the bucket's return only after some seconds. One probe serves all calls that preceded it.
+	if q.failedProbeCallCount == 0 {
+		q.mutex.Lock()
+		queuedCount := len(q.calls)
+		q.mutex.Unlock()
+		if m.ProbeBucket() != nil {
+			q.failedProbeCallCount = queuedCount
+		}
+	}
+	return q.failedProbeCallCount > 0
 }
 
 // checkBudget reports whether the deleted spans that await a rewrite of their tables fit in their share of memory and disk.
@@ -141,8 +168,13 @@ func (m *Manager) exceedsRewriteThreshold(deletions deletion.Map) bool {
 func (q *deletionQueue) measureDeletions(m *Manager) {
 	var unsaved, full []*hostedReplica
 	q.size, q.heldSize, q.heldSpans = deletion.Size{}, deletion.Size{}, deletion.Map{}
+	q.coldSize, q.fullRangeIDs = deletion.Size{}, nil
 	m.visitReplicas(func(s *hostedReplica) {
 		if state := s.replica.GetState(); state != nil {
+			coldSize := state.Manifest.Deletions.GetSize()
+			if q.coldSize = q.coldSize.Add(coldSize); coldSize.EncodedBytes+3*kv.MaxKeySize >= deletion.MaxEncodedBytes {
+				q.fullRangeIDs = append(q.fullRangeIDs, state.Descriptor.ID)
+			}
 			q.heldSize = q.heldSize.Add(state.MeasureHeldDeletions())
 			for _, hold := range state.Import.Holds {
 				q.heldSpans = q.heldSpans.Add(hold.Span)

@@ -61,6 +61,8 @@ type Options struct {
 	RecordLostWrites func(proof error) error
 	// IsBucketHealthy, if set, allows snapshots without the uploaded tables. It must not block.
 	IsBucketHealthy func() bool
+	// ProbeBucket, if set, needs IsBucketHealthy. It sends one request, and fails unless the bucket answers it soon.
+	ProbeBucket func() error
 	// OnFailure reports an error after which the node must stop.
 	OnFailure func(error)
 }

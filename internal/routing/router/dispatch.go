@@ -267,7 +267,7 @@ func (r *Router) handleResponse(operation *Operation, source *connection, now ti
 			r.retryNow(operation, now)
 			return
 		}
-		if response.NeedsBucket() || response.IsOverloaded() && !operation.canRetryAfterShedding(now) {
+		if response.NeedsBucket() || response.IsAtDeletionLimit() && !attempts.isAmbiguous || response.IsOverloaded() && !operation.canRetryAfterShedding(now) {
 			operation.complete()
 			return
 		}

@@ -103,3 +103,23 @@ func TestMergeWaitsForTheCompactionOfLargeDeletionMaps(t *testing.T) {
 		c.RequireContents()
 	})
 }
+
+func TestDeletionBeyondItsLimitIsRefusedAtOnceInBucketOutage(t *testing.T) {
+	// The first limit is that of the node, and the second that of the range.
+	for _, memoryLimit := range []int64{32 << 20, 8 << 30} {
+		options := nodetest.Options{NodeCount: 1, Settings: []string{"replicas=1"}, MemoryLimit: memoryLimit, LogLevel: slog.LevelError}
+		nodetest.Run(t, options, func(c *nodetest.Cluster) {
+			c.PutValue("value", "a", "z")
+			c.EvictAll()
+			c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+			deleteUntilRefused(c, "m/", longBoundSize, 10_000)
+			c.Sleep(time.Minute)
+			request := kv.Request{Kind: kv.KindDeleteRange, Key: []byte("n"), End: []byte("o")}
+			if response := c.Router.Execute(request, c.Now().Add(time.Hour)); !response.IsAtDeletionLimit() {
+				t.Errorf("with a memory limit of %d, the response is %+v, expected the leader's refusal", memoryLimit, response)
+			}
+			c.Bucket.SetFaults(objstore.Faults{})
+			c.WaitUntil("range deletions succeed", func() bool { return c.Router.Execute(request, c.GetDeadline()).Status == kv.StatusOK })
+		})
+	}
+}

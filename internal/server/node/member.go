@@ -161,6 +161,7 @@ func (n *Node) openReplicas(m *member, records map[string][]byte, isNew bool) (e
 		IsBucketHealthy: func() bool {
 			return !m.objects.IsUnavailable() && !m.objects.HasBucketConflict() && m.objects.CheckNotSuspended() == nil
 		},
+		ProbeBucket: func() error { return m.objects.ProbeOnce(m.identity.ClusterID.String() + "/owner") },
 		AllocateRangeIDs: func(count int, deadline time.Time) (keyspace.RangeID, error) {
 			return router.CallRange(n.router, control.AllocateRangeIDs, keyspace.SystemKey, count, deadline)
 		},
