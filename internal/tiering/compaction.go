@@ -89,7 +89,7 @@ func (c *compactor) findDueCompactions(leaders []nodeapi.ReplicaStatus) (tasks [
 	isDamaged := func(r manifest.Reference) bool { return !damagedAt[r.Table.Object].IsZero() }
 	isReclaimable := func(t *manifest.Table) bool { return isSparse[t.Object] && damagedAt[t.Object].IsZero() }
 	var backlogBytes, upgradeBytes int64
-	schedule := NewPurgeSchedule(c.Host.GetSystemState().Settings)
+	schedule := NewPurgeSchedule(c.Host.GetSystemState())
 	yielder := c.Scheduler.NewYielder()
 	systemState := c.Host.GetSystemState()
 	isSwept, segments := c.advanceSweeps(leaders), systemState.Retention.Rules.ListSegments()
@@ -110,7 +110,7 @@ func (c *compactor) findDueCompactions(leaders []nodeapi.ReplicaStatus) (tasks [
 		}
 		var plan compactionPlan
 		options := c.options.applyRetention(state, segments)
-		if usableCount == len(runs) && usableCount <= maxInputRunCount && isMostlyHidden[state.Descriptor.ID] {
+		if usableCount == len(runs) && usableCount <= options.getMaxFullRunCount() && isMostlyHidden[state.Descriptor.ID] {
 			plan = planFullCompaction(state.Manifest, state.Descriptor.Span)
 		} else if plan = planJoin(state, options); plan.isJoin {
 			tasks = append(tasks, &task{state: state, plan: plan, isUrgent: usableCount > c.options.MaxRunCount})
@@ -123,11 +123,11 @@ func (c *compactor) findDueCompactions(leaders []nodeapi.ReplicaStatus) (tasks [
 		if plan.isEmpty() {
 			plan = planCompaction(state, usableCount, options)
 		}
-		if plan.isEmpty() && usableCount == len(runs) && usableCount <= maxInputRunCount && leaders[i].HasLargeDeletionMap && canShrinkDeletions(state) {
+		if plan.isEmpty() && usableCount == len(runs) && usableCount <= options.getMaxFullRunCount() && leaders[i].HasLargeDeletionMap && canShrinkDeletions(state) {
 			plan = planFullCompaction(state.Manifest, state.Descriptor.Span)
 		}
 		if plan.isEmpty() && usableCount == len(runs) {
-			plan = planTombstoneRemoval(&leaders[i], now)
+			plan = planTombstoneRemoval(&leaders[i], now, options)
 		}
 		if plan.isEmpty() && usableCount == len(runs) && mayDemote {
 			plan = planDemotion(state, options.segments, now)

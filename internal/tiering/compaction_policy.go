@@ -53,7 +53,7 @@ func planFullCompaction(m manifest.Manifest, span keyspace.Span) compactionPlan 
 // planCompaction returns the automatic compaction that a range needs, if any. Only the newest usableCount runs can be read.
 func planCompaction(state *rangestate.State, usableCount int, options Options) compactionPlan {
 	m, span := state.Manifest, state.Descriptor.Span
-	if usableCount == len(m.Runs) && usableCount <= maxInputRunCount {
+	if usableCount == len(m.Runs) && usableCount <= options.getMaxFullRunCount() {
 		if plan := planDeletionRemoval(state); !plan.isEmpty() {
 			return plan
 		}
@@ -86,6 +86,10 @@ func planCompaction(state *rangestate.State, usableCount int, options Options) c
 	}
 	return compactionPlan{}
 }
+
+// getMaxFullRunCount returns the most runs of which an automatic compaction reads all. It includes those that retention
+// rules keep apart, so a range with more is about to merge some.
+func (o Options) getMaxFullRunCount() int { return max(maxInputRunCount, o.MaxRunCount) }
 
 // planDeletionRemoval rewrites all runs of a range with many range deletions, or of a mostly deleted part whose tombstones no import keeps.
 func planDeletionRemoval(state *rangestate.State) compactionPlan {
@@ -191,7 +195,7 @@ func isMostlyDeleted(m manifest.Manifest) bool {
 
 // planTombstoneRemoval rewrites all runs where scans found only tombstones, once those are uploaded. It reads about
 // as much as one of those scans did.
-func planTombstoneRemoval(leader *nodeapi.ReplicaStatus, now time.Time) compactionPlan {
+func planTombstoneRemoval(leader *nodeapi.ReplicaStatus, now time.Time, options Options) compactionPlan {
 	if leader.HasDenseTombstones && leader.OpenBytes+leader.SealedBytes > 0 || !leader.TombstoneSpan.IsCurrent(now) {
 		return compactionPlan{}
 	}
@@ -202,7 +206,7 @@ func planTombstoneRemoval(leader *nodeapi.ReplicaStatus, now time.Time) compacti
 	for _, part := range leader.State.Import.ListSpansWithoutHolds(span) {
 		plan := planFullCompaction(leader.State.Manifest, part)
 		for reference := range plan.inputs.ListReferences() {
-			if reference.Table.TombstoneCount > 0 && len(plan.inputs.Runs) <= maxInputRunCount {
+			if reference.Table.TombstoneCount > 0 && len(plan.inputs.Runs) <= options.getMaxFullRunCount() {
 				return plan
 			}
 		}

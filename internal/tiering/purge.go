@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
-	"github.com/curlew-grid/tierkv/internal/base/settings"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/storage/manifest"
 )
 
@@ -24,12 +24,16 @@ type PurgeSchedule struct {
 }
 
 // NewPurgeSchedule leaves a sixteenth of purge_age for the rewrites themselves.
-func NewPurgeSchedule(values settings.Settings) PurgeSchedule {
+func NewPurgeSchedule(state *system.State) PurgeSchedule {
+	values := &state.Settings
 	// A removal is uploaded before the rewrite, and recovery points keep the old objects after it. If that takes most
 	// of purge_age, a schedule that met it would rewrite all data continuously.
 	delay := values.UploadAge + time.Duration(collectionCycleCount+values.GetRecoveryPoints())*values.GCInterval + values.GCGrace
 	cycleCount := keyspace.GCEpoch(max(values.GetPurgeAge()-delay, values.GetPurgeAge()/2) / values.GCInterval)
-	return PurgeSchedule{startAge: cycleCount * 13 / 16, forceAge: cycleCount * 14 / 16, ObjectAge: cycleCount / 16}
+	convertAge := func(sixteenths keyspace.GCEpoch) keyspace.GCEpoch {
+		return state.CountRecentCycles(time.Duration(cycleCount*sixteenths/16) * values.GCInterval)
+	}
+	return PurgeSchedule{startAge: convertAge(13), forceAge: convertAge(14), ObjectAge: convertAge(1)}
 }
 
 // planPurge compacts the newest usableCount runs where a write that is due under schedule may hide an older value.

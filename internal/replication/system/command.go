@@ -344,6 +344,9 @@ func (s *State) setSettings(command *SetSettings) error {
 	if count := s.countNodes(NodeState.KeepsReplicas); values.Replicas > s.Settings.Replicas && values.Replicas > count {
 		return fmt.Errorf("replicas=%d needs as many nodes, but the cluster has %d", values.Replicas, count)
 	}
+	if values.GCInterval != s.Settings.GCInterval {
+		s.recordGCInterval()
+	}
 	s.Settings = values
 	return nil
 }

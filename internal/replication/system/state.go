@@ -105,6 +105,9 @@ type State struct {
 
 	Snapshots Snapshots `cbor:"120,keyasint,omitzero" since:"4"`
 
+	// PastIntervals is sorted by epoch.
+	PastIntervals []PastInterval `cbor:"151,keyasint,omitempty" since:"5"`
+
 	Imports importmeta.Catalog `cbor:"150,keyasint,omitzero" since:"5"`
 }
 

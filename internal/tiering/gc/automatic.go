@@ -93,7 +93,7 @@ func (r *cycleRunner) runCycleIfDue(state *system.State) {
 	if len(found.gaps) == 0 && r.isSelectingRewrites.CompareAndSwap(false, true) {
 		r.Scheduler.Go(func() {
 			defer r.isSelectingRewrites.Store(false)
-			purged, err := r.purges.selectObjects(found, tiering.NewPurgeSchedule(state.Settings).ObjectAge)
+			purged, err := r.purges.selectObjects(found, tiering.NewPurgeSchedule(state).ObjectAge)
 			r.purgedEpoch.Store(uint64(r.purges.purgedEpoch))
 			r.announceRewrites(found, purged)
 			r.logFailure(err)
