@@ -5,16 +5,21 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keygroup"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/operations/grouping"
+	"github.com/curlew-grid/tierkv/internal/routing/rangewalk"
 	"github.com/curlew-grid/tierkv/internal/routing/rpc"
 )
 
 // skippedStatus is printed for a newest-wins put that its atomic write left out.
 const skippedStatus = "skipped"
+
+// systemRulesTimeout outlasts an election of the system range.
+const systemRulesTimeout, systemRetryInterval = 5 * time.Second, time.Minute
 
 var unsentResponse = kv.Response{Status: kv.StatusRetry, Message: "not sent, since an earlier request has failed"}
 
@@ -29,8 +34,11 @@ type atomicWrite struct {
 
 // atomicBatch is the part of a batchRun for --atomic.
 type atomicBatch struct {
-	run   *batchRun
-	rules keygroup.Rules
+	run      *batchRun
+	rules    keygroup.Rules
+	hasRules bool
+	// Until systemRetryTime, the rules come from the leaders of the keys.
+	systemRetryTime time.Time
 	// open has the last lines, which are of openGroup.
 	open      atomicWrite
 	openGroup []byte
@@ -44,15 +52,34 @@ type atomicBatch struct {
 	lineCount, size int
 }
 
-func newAtomicBatch(run *batchRun) (*atomicBatch, error) {
-	rules, err := grouping.GetRulesAsUser(run.router, run.getStepDeadline())
-	if err == nil {
+func newAtomicBatch(run *batchRun) (_ *atomicBatch, err error) {
+	a := &atomicBatch{run: run, nextRoundByKey: map[string]int{}}
+	if a.rules, a.hasRules, err = a.readSystemRules(); err == nil {
 		_ = run.router.LoadRoutes(keyspace.UserSpan, run.getStepDeadline()) // The writes report a failure.
 	}
-	return &atomicBatch{run: run, rules: rules, nextRoundByKey: map[string]int{}}, err
+	return a, err
 }
 
-func (a *atomicBatch) addLine(line batchLine) error {
+// readSystemRules returns no rules and no error while the system range does not answer, which writes do not need.
+func (a *atomicBatch) readSystemRules() (_ keygroup.Rules, hasAnswered bool, _ error) {
+	if time.Now().Before(a.systemRetryTime) {
+		return nil, false, nil
+	}
+	rules, err := grouping.GetRulesAsUser(a.run.router, rangewalk.LimitDeadline(a.run.deadline, time.Now().Add(systemRulesTimeout)))
+	if kv.GetStatus(err) == kv.StatusRetry {
+		a.systemRetryTime = time.Now().Add(systemRetryInterval)
+		return nil, false, nil
+	}
+	return rules, err == nil, err
+}
+
+func (a *atomicBatch) addLine(line batchLine) (err error) {
+	if !a.hasRules && line.err == nil {
+		if a.rules, err = grouping.GetLeaderRules(a.run.router, line.request.Key, a.run.getStepDeadline()); err != nil {
+			return err
+		}
+		a.hasRules = true
+	}
 	group, hasKey := a.rules.FindGroup(line.request.Key), len(line.request.Key) > 0
 	if line.err == nil {
 		line.err = keygroup.CheckMember(group, line.request.Key)
@@ -159,18 +186,38 @@ func (a *atomicBatch) checkRules() error {
 	if len(a.rounds) == 0 {
 		return nil
 	}
-	rules, err := grouping.GetRulesAsUser(a.run.router, a.run.getStepDeadline())
-	if err != nil || slices.Equal(rules, a.rules) {
+	rules, hasAnswered, err := a.readSystemRules()
+	if err != nil || hasAnswered && slices.Equal(rules, a.rules) {
 		return err
 	}
+	rulesByLeader := map[keyspace.NodeID]keygroup.Rules{}
 	for _, write := range a.closed {
 		for _, line := range write.lines {
-			if key := line.request.Key; !bytes.Equal(rules.FindGroup(key), a.rules.FindGroup(key)) {
+			if key := line.request.Key; line.err == nil && !hasAnswered {
+				if rules, err = a.getLeaderRules(key, rulesByLeader); err != nil {
+					return err
+				}
+			}
+			if key := line.request.Key; (line.err == nil || hasAnswered) && !bytes.Equal(rules.FindGroup(key), a.rules.FindGroup(key)) {
 				return fmt.Errorf("the key group rule of line %d has changed since the command's start", line.number)
 			}
 		}
 	}
 	return nil
+}
+
+// getLeaderRules asks each known leader once.
+func (a *atomicBatch) getLeaderRules(key []byte, rulesByLeader map[keyspace.NodeID]keygroup.Rules) (rules keygroup.Rules, err error) {
+	var leaderID keyspace.NodeID
+	if route := a.run.router.GetDirectory().Find(key); route != nil {
+		leaderID = route.Leader
+	}
+	rules, isFound := rulesByLeader[leaderID]
+	if !isFound {
+		rules, err = grouping.GetLeaderRules(a.run.router, key, a.run.getStepDeadline())
+		rulesByLeader[leaderID] = rules
+	}
+	return rules, err
 }
 
 // runRound returns the first error that shows that the cluster did not serve a write.

@@ -7,8 +7,9 @@
 **Cause.** The command took the rules from any node's copy, once, and the leader accepted each part.
 
 **Fix.** A node answers with the system range's rules, which also corrects commands of 0.4. The command reads them again before each batch, since its input can outlast a change, and stops if a line's group has changed.
+A first version failed without the system range, which writes must outlast. After 5 s the command now asks the leaders of its keys, for which `key-group set` has waited.
 Sending the rules' version with each write was rejected: it changes the protocol of the write path, and the leader's own copy can be as old.
 
-**Test.** `TestNodeThatMissedRuleChangeServesNoOldRules`, `TestAtomicBatchStopsOnceItsRuleHasChanged`.
+**Test.** `TestNodeThatMissedRuleChangeServesNoOldRules`, `TestLeaderServesRulesWithoutSystemRange`, `TestAtomicBatchStopsOnceItsRuleHasChanged`.
 
-**Cost.** `batch write --atomic` needs the system range, and one more round trip for each batch. The other interfaces do not divide lines, and are unaffected. A node of 0.4 still answers from its copy.
+**Cost.** One more round trip for each batch, and without the system range a wait of 5 s once a minute. The other interfaces do not divide lines, and are unaffected. A node of 0.4 still answers from its copy.

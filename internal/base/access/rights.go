@@ -25,8 +25,9 @@ type spanRequest struct {
 
 // methodScopes lists the methods that users may call. Any other method, such as a join, a snapshot or a merge step, is for nodes only.
 var methodScopes = map[string]methodScope{
-	kv.GetRoutes.Name:     scopeUsers,
-	"key_group.get_rules": scopeUsers,
+	kv.GetRoutes.Name:            scopeUsers,
+	"key_group.get_rules":        scopeUsers,
+	"key_group.get_leader_rules": scopeUsers,
 
 	"snapshot.get":             scopeUsers,
 	"snapshot.list_partitions": scopeSpanRead,

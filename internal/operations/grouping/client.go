@@ -21,8 +21,10 @@ const (
 )
 
 var (
-	getRules    = kv.Method[kv.Empty, keygroup.Rules]{Name: "key_group.get_rules", IsReadOnly: true}
-	changeRules = kv.Method[fencing.Request[system.ChangeKeyGroups], *system.State]{Name: "key_group.change_rules"}
+	getRules = kv.Method[kv.Empty, keygroup.Rules]{Name: "key_group.get_rules", IsReadOnly: true}
+	// getLeaderRules is a range method.
+	getLeaderRules = kv.Method[kv.Empty, keygroup.Rules]{Name: "key_group.get_leader_rules", IsReadOnly: true}
+	changeRules    = kv.Method[fencing.Request[system.ChangeKeyGroups], *system.State]{Name: "key_group.change_rules"}
 	// checkRange is refused with StatusRetry until the range obeys the rules of a system version.
 	checkRange = kv.Method[system.Version, kv.Route]{Name: "key_group.check_range", IsReadOnly: true}
 )
@@ -41,6 +43,16 @@ func GetRulesAsUser(r *router.Router, deadline time.Time) (keygroup.Rules, error
 	rules, err := router.CallNode(r, getRules, 0, kv.Empty{}, deadline)
 	if err != nil {
 		return nil, fmt.Errorf("read the key group rules: %w", err)
+	}
+	return rules, nil
+}
+
+// GetLeaderRules returns, to any user, the copy of the leader of key's range. It replaces GetRulesAsUser while the system
+// range has no quorum: ChangeRule has waited for that range, whose members pass the rules on to a later leader.
+func GetLeaderRules(r *router.Router, key []byte, deadline time.Time) (keygroup.Rules, error) {
+	rules, err := router.CallRange(r, getLeaderRules, keyspace.Key(key), kv.Empty{}, deadline)
+	if err != nil {
+		return nil, fmt.Errorf("read the key group rules from the leader of key %.80q, since the system range does not answer: %w", key, err)
 	}
 	return rules, nil
 }

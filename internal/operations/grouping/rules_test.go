@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keygroup"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/operations/grouping"
 )
@@ -24,6 +25,15 @@ func TestNodeThatMissedRuleChangeServesNoOldRules(t *testing.T) {
 			if rules, err := grouping.GetRulesAsUser(c.NewRouter(), c.GetDeadline()); err != nil || !slices.Equal(rules, expected) {
 				t.Fatalf("the rules are %v and the error is %v, expected %v", rules, err, expected)
 			}
+		}
+	})
+}
+
+func TestLeaderServesRulesWithoutSystemRange(t *testing.T) {
+	runWithRule(t, nodetest.Options{}, func(c cluster) {
+		c.StopRanges(keyspace.SystemRangeID)
+		if rules, err := grouping.GetLeaderRules(c.NewRouter(), []byte("m/1/a"), c.GetDeadline()); err != nil || !slices.Equal(rules, keygroup.Rules{meterRule}) {
+			t.Errorf("the rules are %v and the error is %v, expected %v", rules, err, meterRule)
 		}
 	})
 }

@@ -51,6 +51,9 @@ func Start(services *nodeapi.Services) {
 		Name: "tierkv_key_groups_divided", Help: "Led ranges that start inside a key group, whose atomic writes may be refused.",
 	})
 	nodeapi.RegisterNodeMethod(s.Methods, getRules, s.serveGetRules)
+	nodeapi.RegisterRangeMethod(s.Methods, getLeaderRules, func(nodeapi.RangeTarget, kv.Empty) (keygroup.Rules, error) {
+		return s.Host.GetSystemState().KeyGroups, nil
+	})
 	nodeapi.RegisterRangeMethod(s.Methods, changeRules, s.serveChange)
 	nodeapi.RegisterRangeMethod(s.Methods, checkRange, s.serveCheck)
 	s.Scheduler.Go(s.runScans)
