@@ -23,9 +23,6 @@ func NewSequence(generation keyspace.Generation, changeCount uint32) Sequence {
 // IsGenerationStart reports whether the sequence precedes all changes of its generation.
 func (s Sequence) IsGenerationStart() bool { return uint32(s) == 0 }
 
-// GetGenerationEnd returns the highest sequence that the generation can have.
-func (s Sequence) GetGenerationEnd() Sequence { return s | (1<<ordinalBits - 1) }
-
 // Kind is the effect of a change.
 type Kind uint8
 

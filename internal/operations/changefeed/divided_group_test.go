@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/operations/grouping"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/routing/feedapi"
 )
 
@@ -121,6 +123,80 @@ func TestGroupInOneRangeIsReadAtOneInstant(t *testing.T) {
 		}
 		c.WaitUntil("all writes were sent", func() bool { return len(f.sizes) == 300 })
 		c.Sleep(time.Second)
+	})
+}
+
+func TestRangeWithPartsOfTwoFormerRangesDividesNoWrite(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		f := &groupFixture{Cluster: c, t: t}
+		c.SplitAt("m/1/b/")
+		c.CreateFeed("all", "")
+		f.setRule(3)
+		for range 100 {
+			f.writeAtomically(10_000, "m/1/a/history/", "m/1/a/state/")
+			f.writeAtomically(1, "m/1/b/state/")
+		}
+		f.setRule(2)
+		f.setRule(4)
+		c.SplitAt("m/1/a/state/")
+		f.requireAllChanges(f.openConsumer(feedapi.ReadOptions{}))
+	})
+}
+
+func TestFormerGroupOfManyRangesArrivesFromSlowBucket(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		f := &groupFixture{Cluster: c, t: t}
+		c.CreateFeed("all", "")
+		f.setRule(2)
+		var keys []string
+		for _, prefix := range listKeys("m/1/", 60) {
+			keys = append(keys, prefix+"/")
+		}
+		for range 4 {
+			f.writeAtomically(1, keys...)
+			c.TierAll()
+		}
+		f.setRule(3)
+		for _, key := range keys[1:] {
+			c.SplitAt(keyspace.Key(key))
+		}
+		for range 4 {
+			for _, key := range keys {
+				f.writeAtomically(1, key)
+			}
+			c.TierAll()
+		}
+		c.Bucket.SetFaults(objstore.Faults{LatencyP50: 200 * time.Millisecond})
+		consumer := f.openConsumer(feedapi.ReadOptions{})
+		for deadline := c.Now().Add(20 * time.Second); len(f.received) < len(f.expected) && c.Now().Before(deadline); {
+			f.readBatch(consumer)
+		}
+		f.requireAllChanges(consumer)
+	})
+}
+
+func TestReadOfFormerGroupEndsWhileWritesOutpaceIt(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		f := &groupFixture{Cluster: c, t: t}
+		c.CreateFeed("all", "")
+		f.setRule(2)
+		for range 20 {
+			f.writeAtomically(50_000, "m/1/a/", "m/1/b/")
+		}
+		f.setRule(3)
+		c.SplitAt("m/1/b/")
+		consumer := f.openConsumer(feedapi.ReadOptions{})
+		for batchCount := 0; f.readBatch(consumer); batchCount++ {
+			if batchCount > 15 {
+				t.Fatalf("the read continues after %d changes, of which 40 preceded it", len(f.received))
+			}
+			for _, key := range slices.Repeat([]string{"m/1/a/", "m/1/b/"}, 6) {
+				f.writeAtomically(100_000, key)
+			}
+		}
+		if len(f.received) < 40 {
+			t.Errorf("the read has ended after %d changes, expected at least 40", len(f.received))
+		}
 	})
 }
 

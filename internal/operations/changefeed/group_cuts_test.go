@@ -2,6 +2,7 @@ package changefeed
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/curlew-grid/tierkv/internal/base/feedmeta"
@@ -28,43 +29,56 @@ func generateWrites(random *rand.Rand, keys []byte, last feedmeta.Sequence, ends
 	return writes
 }
 
+// readUntil adds to read the changes of key up to end, and finds its open changes.
+func (r *groupRange) readUntil(writes [][]feedmeta.Change, key byte, end feedmeta.Sequence) {
+	changes := slices.DeleteFunc(slices.Concat(writes...), func(change feedmeta.Change) bool { return change.Key[0] != key || change.Sequence > end })
+	for index, change := range changes {
+		hasPrevious := (change.Sequence - 1).IsGenerationStart() || index > 0 && changes[index-1].Sequence == change.Sequence-1
+		hasNext := change.Sequence == end || index+1 < len(changes) && changes[index+1].Sequence == change.Sequence+1
+		if r.changes = append(r.changes, change); !hasPrevious || !hasNext {
+			r.openChanges = append(r.openChanges, change)
+		}
+	}
+	r.end = append(r.end, feedmeta.Position{Span: keyspace.NewPrefixSpan(keyspace.Key([]byte{key})), Sequence: end})
+}
+
 func TestCutsDivideNoWrite(t *testing.T) {
 	random, keys, cutCount := rand.New(rand.NewPCG(1, 1)), []byte("abcd"), 0
 	for range 50_000 {
 		start, ends := feedmeta.NewSequence(1, 0), map[byte][]feedmeta.Sequence{}
 		writes := generateWrites(random, keys, start, ends)
-		var pieces groupPieces
+		var ranges []*groupRange
+		rangeByKey := map[byte]*groupRange{}
 		for _, key := range keys {
 			candidates := append([]feedmeta.Sequence{start}, ends[key]...)
-			index := random.IntN(len(candidates))
-			position := feedmeta.Position{Span: keyspace.NewPrefixSpan(keyspace.Key([]byte{key})), Sequence: candidates[index]}
-			pieces = append(pieces, newGroupPiece(position, index == len(candidates)-1))
-		}
-		var held []feedmeta.Change
-		for _, write := range writes {
-			for _, change := range write {
-				if change.Sequence <= pieces[pieces.findIndex(change.Key)].Sequence {
-					held = append(held, change)
-				}
+			if key == keys[0] || random.IntN(3) > 0 {
+				ranges = append(ranges, &groupRange{lastSequence: candidates[len(candidates)-1]})
+			} else {
+				// A merge has opened the next generation.
+				ranges[len(ranges)-1].lastSequence = feedmeta.NewSequence(2, 0)
 			}
+			rangeByKey[key] = ranges[len(ranges)-1]
+			rangeByKey[key].readUntil(writes, key, candidates[random.IntN(len(candidates))])
 		}
-		if pieces.findLowest().isCaughtUp || !pieces.assignCuts(held, 1) {
+		cut, isSafe := findGroupCut(ranges, 1)
+		if !isSafe {
 			continue
 		}
 		cutCount++
 		for _, write := range writes {
 			count := 0
 			for _, change := range write {
-				if piece := pieces[pieces.findIndex(change.Key)]; change.Sequence <= min(piece.cut, piece.Sequence) {
+				read := rangeByKey[change.Key[0]]
+				if change.Sequence <= min(cut.getLimit(read), read.end.FindMin(keyspace.NewPrefixSpan(keyspace.Key(change.Key)))) {
 					count++
 				}
 			}
 			if count != 0 && count != len(write) {
-				t.Fatalf("the pieces %+v divide the write %+v", pieces, write)
+				t.Fatalf("the cut %+v divides the write %+v", cut, write)
 			}
 		}
 	}
 	if cutCount < 25_000 {
-		t.Errorf("%d of 50000 cases have cuts, expected at least half", cutCount)
+		t.Errorf("%d of 50000 cases have a cut, expected at least half", cutCount)
 	}
 }

@@ -142,7 +142,10 @@ func (s *readServer) serveReadRange(target nodeapi.RangeTarget, request feedapi.
 	read := &changelog.Request{Feed: &feed, Part: request.Part, Positions: request.Reads[0].Positions, AvoidsBucket: true, MaxBytes: pageBytes}
 	if request.IsProbe {
 		read.MaxBytes = 0
+	} else if request.PieceBytes > 0 {
+		read.MaxBytes = min(request.PieceBytes, pageBytes)
 	}
+	read.ListsOpenChanges = request.PieceBytes > 0 || s.mayDivideGroup(&request, read.Positions)
 	var buffer []byte
 	readRange := func() error {
 		view, term, isLeader := s.replicas.AcquireLeaderView(target.State.Descriptor.ID)
@@ -159,7 +162,9 @@ func (s *readServer) serveReadRange(target nodeapi.RangeTarget, request feedapi.
 		}
 		route := kv.Route{Descriptor: view.State.Descriptor, Leader: s.NodeID, Term: term}
 		response = feedapi.ReadResponse{Changes: page.Changes, Route: &route, Results: []feedapi.RangeResult{{LastSequence: page.LastSequence, Positions: page.Positions}}}
-		if group := s.findDividedGroup(&request, route.Descriptor.Span, &page, 0); group != nil {
+		if request.PieceBytes > 0 {
+			response.OpenChanges = page.OpenChanges
+		} else if group := s.findDividedGroup(&request, route.Descriptor.Span, &page); group != nil {
 			response = feedapi.ReadResponse{Changes: page.Changes[:0], Route: &route, DividedGroup: group}
 		}
 		return err
@@ -226,8 +231,9 @@ func (s *readServer) appendResult(response *feedapi.ReadResponse, view *nodeapi.
 	if request.Positions = view.Positions; view.IsAtLastChange {
 		result.LastSequence = view.Positions[0].Sequence
 	} else if view.View.State != nil {
+		request.ListsOpenChanges = s.mayDivideGroup(poll, view.Positions)
 		page, err := s.readPage(&view.View, request, response.Changes)
-		if err == nil && s.findDividedGroup(poll, view.View.State.Descriptor.Span, &page, len(response.Changes)) == nil {
+		if err == nil && s.findDividedGroup(poll, view.View.State.Descriptor.Span, &page) == nil {
 			response.Changes, request.MaxBytes, result.LastSequence = page.Changes, request.MaxBytes-page.ReadBytes, page.LastSequence
 			if page.Positions[0] != (feedmeta.Position{Span: view.Positions.GetSpan(), Sequence: page.LastSequence, Epoch: view.Positions[0].Epoch}) {
 				result.Positions = page.Positions

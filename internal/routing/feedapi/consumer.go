@@ -85,9 +85,11 @@ type Consumer struct {
 	calls                    []*call
 	completions              *sched.Queue[*call]
 	completedCalls           []*call
-	pollTime, reportTime     time.Time
-	changes                  []feedmeta.Change
-	err                      error
+	// groupTargets has each key's first ReadResponse.GroupTargets, or 0. Joining and dividing shares does not move those.
+	groupTargets         feedmeta.Positions
+	pollTime, reportTime time.Time
+	changes              []feedmeta.Change
+	err                  error
 	// stallDuration is the time spent waiting since the last success of a call, and stallErr the last failure since then.
 	stallDuration time.Duration
 	stallErr      error
@@ -256,6 +258,8 @@ func (c *Consumer) finishCall(completed *call) error {
 		return nil
 	case err == nil && completed.isDropped:
 		queue.shares = append(queue.shares, completed.shares...)
+	case err == nil && response.GroupTargets != nil:
+		c.applyGroupResult(completed, &response)
 	case err == nil:
 		c.applyResults(completed, &response)
 	case c.router.IsClosed() || queue.nodeID == 0 && status != kv.StatusRetry:
@@ -292,6 +296,10 @@ func (c *Consumer) decodeResponse(completed *call, response *ReadResponse) error
 		}
 	} else if err == nil && response.Gap == "" {
 		err = validateResults(completed.shares, response.Results)
+		if targets := response.GroupTargets; err == nil && targets != nil && (targets.Validate() != nil || len(response.Results[0].Positions) == 0 ||
+			targets.GetSpan() != completed.shares[0].positions.GetSpan() || targets.GetSpan() != response.Results[0].Positions.GetSpan()) {
+			err = fmt.Errorf("it does not cover the key group %.200s", completed.shares[0].positions.GetSpan())
+		}
 	}
 	if err == nil {
 		err = feedmeta.VisitChanges(response.Changes, func(change feedmeta.Change) { c.changes = append(c.changes, change) })
@@ -350,13 +358,10 @@ func (c *Consumer) applyResults(completed *call, response *ReadResponse) {
 		if c.options.ShouldFollow || s.targetSequence == 0 {
 			s.targetSequence, s.targetTime = result.LastSequence, completed.startTime.UnixNano()
 		}
-		isCaughtUp := s.positions.FindMin(c.span) >= s.targetSequence
-		if response.IsGroup {
-			// The sequences of several ranges have no common target.
-			s.isGroup, s.targetSequence = !isCaughtUp, 0
-		}
-		if isCaughtUp {
+		if s.positions.FindMin(c.span) >= s.targetSequence {
 			s.completeUntil, c.idleShares = s.targetTime, append(c.idleShares, s)
+		} else if c.hasReachedGroupTargets(s) {
+			c.idleShares = append(c.idleShares, s)
 		} else {
 			queue.shares = append(queue.shares, s)
 		}

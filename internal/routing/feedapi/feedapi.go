@@ -114,6 +114,8 @@ type ReadRequest struct {
 	IsGroup bool `cbor:"7,keyasint,omitempty"`
 	// IsProbe asks ReadRangeMethod for a result without changes. That also replaces the sequence 0 by the feed's start.
 	IsProbe bool `cbor:"8,keyasint,omitempty"`
+	// PieceBytes, unless zero, lowers the size of ReadRangeMethod's page, and asks for ReadResponse.OpenChanges.
+	PieceBytes int `cbor:"9,keyasint,omitempty"`
 }
 
 // RangeRead asks one range for the changes that follow Positions.
@@ -136,8 +138,12 @@ type ReadResponse struct {
 	// DividedGroup, if set, replaces Changes and Results, which could hold part of an atomic write to these keys.
 	// Only ReadRangeMethod sets it.
 	DividedGroup *keyspace.Span `cbor:"5,keyasint,omitempty"`
-	// IsGroup answers ReadRequest.IsGroup. The result's positions reach its LastSequence only if all ranges have caught up.
-	IsGroup bool `cbor:"6,keyasint,omitempty"`
+	// GroupTargets answers ReadRequest.IsGroup, with the LastSequence of each of its ranges.
+	GroupTargets feedmeta.Positions `cbor:"6,keyasint,omitempty"`
+	// ContinuesGroup is set with it if the next changes may again be writes to several ranges.
+	ContinuesGroup bool `cbor:"7,keyasint,omitempty"`
+	// OpenChanges is changelog.Page.OpenChanges.
+	OpenChanges []byte `cbor:"8,keyasint,omitempty"`
 }
 
 // RecycleMemory lets a node reuse the memory of Changes once the response is encoded.

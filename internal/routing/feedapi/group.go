@@ -1,6 +1,7 @@
 package feedapi
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/base/feedmeta"
@@ -48,4 +49,43 @@ func (c *Consumer) joinGroup(span keyspace.Span) {
 		}
 	}
 	c.rangeQueue.shares = append(c.rangeQueue.shares, joined)
+}
+
+// applyGroupResult lets the ranges of a group continue by themselves, unless they still share writes.
+func (c *Consumer) applyGroupResult(completed *call, response *ReadResponse) {
+	s := completed.shares[0]
+	c.stallDuration, c.stallErr, s.positions = 0, nil, response.Results[0].Positions
+	if !c.options.ShouldFollow {
+		if c.groupTargets == nil {
+			c.groupTargets = feedmeta.NewPositions(c.span, 0)
+		}
+		for _, target := range response.GroupTargets {
+			if c.groupTargets.FindMin(target.Span) == 0 {
+				c.groupTargets = c.groupTargets.Update(target.Span, func(current feedmeta.Sequence) feedmeta.Sequence { return cmp.Or(current, target.Sequence) })
+			}
+		}
+	}
+	switch s.isGroup = false; {
+	case hasReachedTargets(s, response.GroupTargets):
+		s.completeUntil, c.idleShares = completed.startTime.UnixNano(), append(c.idleShares, s)
+	case c.hasReachedGroupTargets(s):
+		c.idleShares = append(c.idleShares, s)
+	case !response.ContinuesGroup:
+		c.probeQueue.shares = append(c.probeQueue.shares, alignShares([]*share{s}, c.router.GetDirectory(), c.span)...)
+	case completed.duration > rangeTimeout/2:
+		s.isGroup, c.stalledQueue.shares = true, append(c.stalledQueue.shares, s)
+	default:
+		s.isGroup, c.rangeQueue.shares = true, append(c.rangeQueue.shares, s)
+	}
+}
+
+func (c *Consumer) hasReachedGroupTargets(s *share) bool {
+	return c.groupTargets != nil && hasReachedTargets(s, c.groupTargets)
+}
+
+// hasReachedTargets is false if a key of the share has the target 0.
+func hasReachedTargets(s *share, targets feedmeta.Positions) bool {
+	return !slices.ContainsFunc(targets.Clip(s.positions.GetSpan()), func(target feedmeta.Position) bool {
+		return target.Sequence == 0 || s.positions.FindMin(target.Span) < target.Sequence
+	})
 }

@@ -21,7 +21,7 @@ type share struct {
 	leaderID      keyspace.NodeID
 	isAligned     bool
 	routesVersion directory.Version
-	// isGroup is set from Consumer.joinGroup until the share has caught up.
+	// isGroup is set from Consumer.joinGroup until its ranges share no further write.
 	isGroup bool
 	// isSlow is set if the share's last call has failed, and was no probe.
 	isSlow bool

@@ -23,7 +23,7 @@ func TestMissingChangeTableIsReported(t *testing.T) {
 	source.memtable = changes
 	for readCount, expected := range map[uint32][]feedmeta.Kind{4: {feedmeta.KindSpanLost, feedmeta.KindPut}, 5: {feedmeta.KindPut}, 6: nil} {
 		var kinds []feedmeta.Kind
-		reader := sourceReader{nil, feedmeta.NewPositions(keyspace.UserSpan, feedmeta.NewSequence(3, readCount)), func(change feedmeta.Change) {
+		reader := sourceReader{positions: feedmeta.NewPositions(keyspace.UserSpan, feedmeta.NewSequence(3, readCount)), addChange: func(change feedmeta.Change) {
 			kinds = append(kinds, change.Kind)
 		}}
 		if err := reader.readSource(&source, func(feedmeta.Sequence) bool { return true }); err != nil || !slices.Equal(kinds, expected) {

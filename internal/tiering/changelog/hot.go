@@ -54,15 +54,47 @@ type sourceReader struct {
 	store     *engine.Store
 	positions feedmeta.Positions
 	addChange func(feedmeta.Change)
+	// addOpenChange, unless nil, receives the changes of Page.OpenChanges.
+	addOpenChange func(feedmeta.Change)
 }
 
 // readChanges takes a list that holds all unread changes of span up to lastSequence.
 func (r *sourceReader) readChanges(span keyspace.Span, lastSequence feedmeta.Sequence, changes []byte) error {
-	if err := r.positions.Clip(span).VisitUnread(changes, r.addChange); err != nil {
+	positions := r.positions.Clip(span)
+	var err error
+	if r.addOpenChange == nil {
+		err = positions.VisitUnread(changes, r.addChange)
+	} else {
+		err = r.visitWithOpenChanges(positions, lastSequence, changes)
+	}
+	if err != nil {
 		return err
 	}
 	r.positions = r.positions.Raise(span, lastSequence)
 	return nil
+}
+
+func (r *sourceReader) visitWithOpenChanges(positions feedmeta.Positions, lastSequence feedmeta.Sequence, changes []byte) error {
+	// previous has no kind until the first change.
+	previous := feedmeta.Change{Sequence: positions.FindMin(keyspace.Span{})}
+	addOpen := func(change feedmeta.Change) {
+		if change.Kind != 0 && !change.Kind.IsSpanChange() {
+			r.addOpenChange(change)
+		}
+	}
+	err := positions.VisitUnread(changes, func(change feedmeta.Change) {
+		if change.Sequence-1 > previous.Sequence {
+			if addOpen(previous); !(change.Sequence - 1).IsGenerationStart() {
+				addOpen(change)
+			}
+		}
+		r.addChange(change)
+		previous = change
+	})
+	if previous.Sequence < lastSequence {
+		addOpen(previous)
+	}
+	return err
 }
 
 // readSource calls finishChunk after each chunk, and stops if that returns false.

@@ -60,6 +60,8 @@ type Request struct {
 	// Positions lies inside the view's span.
 	Positions    feedmeta.Positions
 	AvoidsBucket bool
+	// ListsOpenChanges asks for Page.OpenChanges.
+	ListsOpenChanges bool
 	// MaxBytes ends the page after the log entry or segment that reaches it.
 	MaxBytes int
 
@@ -69,8 +71,11 @@ type Request struct {
 
 // Page holds the changes between a request's positions and its own.
 type Page struct {
-	Changes   []byte
-	Positions feedmeta.Positions
+	Changes []byte
+	// OpenChanges has, without values, the changes that their range's log puts next to a change of a key that the read
+	// has not covered. Only at those can an atomic write continue outside the page.
+	OpenChanges []byte
+	Positions   feedmeta.Positions
 	// LastSequence is that of the range's newest change. Every later change of its keys has a higher one, in any range.
 	LastSequence feedmeta.Sequence
 	// ReadBytes counts the work for the page, which includes the changes of other keys.
@@ -96,6 +101,9 @@ func (r *Reader) ReadPage(view *nodeapi.View, request *Request, buffer []byte) (
 	p := &request.reader
 	if p.page, p.gap, p.endTime, p.isLate = (Page{Changes: buffer}), nil, (time.Time{}), false; p.request != request {
 		p.Reader, p.request, p.store, p.addChange = r, request, r.services.Engine, p.appendChange
+	}
+	if p.addOpenChange = nil; request.ListsOpenChanges {
+		p.addOpenChange = p.appendOpenChange
 	}
 	if p.positions, err = resolvePositions(view.State.Feeds, request.Feed.ID, request.Positions); err != nil {
 		return Page{}, false, err
@@ -172,6 +180,12 @@ func (p *pageReader) appendChange(change feedmeta.Change) {
 		p.gap = newGapError(change.GetSpan(), "were lost from a replica's disk")
 	} else if p.request.Part.Contains(change, p.request.Feed.KeyGroups) {
 		p.page.Changes = feedmeta.AppendChange(p.page.Changes, change)
+	}
+}
+
+func (p *pageReader) appendOpenChange(change feedmeta.Change) {
+	if change.Value = nil; p.request.Part.Contains(change, p.request.Feed.KeyGroups) {
+		p.page.OpenChanges = feedmeta.AppendChange(p.page.OpenChanges, change)
 	}
 }
 

@@ -49,7 +49,7 @@ func (u *Uploader) AddRange(state *rangestate.State, pairs []rangestate.Pair, ho
 		positions = positions.Update(registration.Span, func(current feedmeta.Sequence) feedmeta.Sequence { return min(current, first) })
 	}
 	u.changes = u.changes[:0]
-	reader := sourceReader{u.Store, positions, func(change feedmeta.Change) { u.changes = feedmeta.AppendChange(u.changes, change) }}
+	reader := sourceReader{store: u.Store, positions: positions, addChange: func(change feedmeta.Change) { u.changes = feedmeta.AppendChange(u.changes, change) }}
 	var added changeindex.List
 	var open changeindex.Segment
 	finishSegment := func() {

@@ -66,7 +66,7 @@ func uploadOverlappingTables(t *testing.T, process *sched.Process, keys []string
 	requireNoError(t, err)
 	uploader.Flush()
 
-	reader := sourceReader{nil, feedmeta.NewPositions(span, 0), func(change feedmeta.Change) { received = append(received, string(change.Key)) }}
+	reader := sourceReader{store: nil, positions: feedmeta.NewPositions(span, 0), addChange: func(change feedmeta.Change) { received = append(received, string(change.Key)) }}
 	for _, segment := range segments {
 		content, err := decompressSegment(object[segment.Extent.Offset:][:segment.Extent.Size])
 		requireNoError(t, err)
