@@ -182,17 +182,30 @@ func runWithDataOnLastNodes(t *testing.T, test func(*nodetest.Cluster)) {
 	})
 }
 
-// The originals stop before any token has recorded that they have served since the claim.
-func TestClaimOfIdenticalCopyDoesNotStopImmediateMove(t *testing.T) {
-	runWithData(t, func(c *nodetest.Cluster) {
-		c.RequireNoError(c.Bucket.Put(fmt.Sprintf("nodes/%s/claim-1-2-%d", c.ReadSystemState().ClusterID,
-			c.ReadSystemState().Ownership.GetNewestToken().Sequence), []byte{0}, c.GetDeadline()))
+// isMoveStoppedByClaim stops the originals before any token has recorded that they have served since a copy's claim.
+func isMoveStoppedByClaim(c *nodetest.Cluster, hasCrash bool) bool {
+	c.PutValue("value", "hot")
+	c.Sleep(10 * time.Second)
+	state := c.ReadSystemState()
+	name := fmt.Sprintf("nodes/%s/claim-1-2-%d", state.ClusterID, state.Ownership.GetNewestToken().Sequence)
+	if c.RequireNoError(c.Bucket.Put(name, []byte{0}, c.GetDeadline())); hasCrash {
+		killNodes(c, c.Nodes...)
+	} else {
 		stopNodesCleanly(c, c.Nodes...)
-		moved := c.CopyCluster(nodetest.CopyOptions{})
-		startNodes(moved, moved.Nodes...)
-		requireHotKeyStatus(t, moved, time.Minute, kv.StatusOK)
-		if index := slices.IndexFunc(moved.Nodes, func(member *nodetest.Member) bool { return member.Node == nil }); index >= 0 {
-			t.Errorf("a moved node has stopped with error %v", moved.Nodes[index].StopError)
+	}
+	moved := c.CopyCluster(nodetest.CopyOptions{})
+	startNodes(moved, moved.Nodes...)
+	return readHotKey(moved, time.Minute) != "value" || slices.ContainsFunc(moved.Nodes, func(member *nodetest.Member) bool { return member.Node == nil })
+}
+
+func TestClaimOfIdenticalCopyDoesNotStopImmediateMove(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		if isMoveStoppedByClaim(c, false) {
+			t.Error("a moved node has stopped, or the cluster serves nothing")
 		}
 	})
+}
+
+func TestKnownIssueClaimOfCopyStopsMoveAfterCrash(t *testing.T) {
+	nodetest.RunKnownIssue(t, nodetest.Options{}, "a moved node exits as a copy", isMoveStoppedByClaim)
 }

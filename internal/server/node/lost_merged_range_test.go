@@ -5,6 +5,7 @@ import (
 	"compress/gzip"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -15,7 +16,8 @@ import (
 	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
 )
 
-// mergeWithoutWitness replaces the second node's replicas while it is down, merges the ranges, and waits until it has removed the right one.
+// mergeWithoutWitness replaces the second node's replicas while it is down, merges the ranges, and waits until it has
+// removed the right one or has reported that it cannot.
 func mergeWithoutWitness(c *nodetest.Cluster, isRolledBack bool, beforeReturn func()) {
 	restored, witness, lagging := c.Nodes[0], c.Nodes[1], c.Nodes[2]
 	c.SplitAt("m")
@@ -48,7 +50,7 @@ func mergeWithoutWitness(c *nodetest.Cluster, isRolledBack bool, beforeReturn fu
 	c.Sleep(20 * time.Second)
 	c.WaitUntil("the witness has removed the right range", func() bool {
 		_, hasData := witness.GetHost().GetReplica(rightID)
-		return !hasData
+		return !hasData || findProblem(c, "export_blocked").Code != ""
 	})
 }
 
@@ -114,5 +116,24 @@ func TestOverwrittenMergedRangeIsExportedWithinDiskLimit(t *testing.T) {
 		if c.RequireNoError(err); bytes.Count(lines, []byte("\n")) != keyCount || witness.GetHost().GetNodeLoad().ExportBytes > diskLimit/2 {
 			t.Errorf("the export has %d lines in %d bytes, expected %d lines", bytes.Count(lines, []byte("\n")), witness.GetHost().GetNodeLoad().ExportBytes, keyCount)
 		}
+	})
+}
+
+func TestKnownIssueIncompressibleExportKeepsMergedReplica(t *testing.T) {
+	nodetest.RunKnownIssue(t, lostSplitOptions, "status reports export_blocked", func(c *nodetest.Cluster, isOverwritten bool) bool {
+		c.Nodes[1].DiskLimit = 32 << 20
+		keys, value := make([]string, 30), make([]byte, 400<<10)
+		random := rand.NewChaCha8([32]byte{})
+		for index := range keys {
+			keys[index] = fmt.Sprint("x", index)
+			_, _ = random.Read(value)
+			c.PutValue(string(value), keys[index])
+		}
+		mergeWithoutWitness(c, false, func() {
+			if c.KillNode(c.Nodes[0]); isOverwritten {
+				c.PutValue("changed", keys...)
+			}
+		})
+		return findProblem(c, "export_blocked").Code != ""
 	})
 }
