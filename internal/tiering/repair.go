@@ -97,8 +97,9 @@ func RepairReference(services *nodeapi.Services, state *rangestate.State, refere
 }
 
 // requestRebuild asks the live replicas in turn. Unverified hot tables count only if no replica has verified ones, and
-// if no replica is down, at least two have them, and all of those agree.
+// if no replica is down and all that have them agree. One copy suffices only if the table's entry count confirms it.
 func requestRebuild(services *nodeapi.Services, state *rangestate.State, request rebuildRequest) (*rangestate.CommitCompaction, error) {
+	request.ComparesHashes = true
 	var failures []error
 	var hashes []uint64
 	var unverifiedNode keyspace.NodeID
@@ -122,7 +123,12 @@ func requestRebuild(services *nodeapi.Services, state *rangestate.State, request
 			hashes, unverifiedNode = append(hashes, hash), nodeID
 		}
 	}
-	if memberCount := len(state.Descriptor.Replicas); len(nodeIDs) < memberCount || len(hashes) < min(2, memberCount) || slices.Min(hashes) != slices.Max(hashes) {
+	memberCount := len(state.Descriptor.Replicas)
+	minCopyCount := min(2, memberCount)
+	if showsWholeTable(state, request.Reference) {
+		minCopyCount = 1
+	}
+	if len(nodeIDs) < memberCount || len(hashes) < minCopyCount || slices.Min(hashes) != slices.Max(hashes) {
 		return nil, errors.Join(failures...)
 	}
 	request.UnverifiedHash = hashes[0]

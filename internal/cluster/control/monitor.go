@@ -269,7 +269,7 @@ func (m *monitor) describeNode(request DescribeNodeRequest) (NodeDescription, er
 		description.ReadinessBlockingReason = err.Error()
 	} else if description.Load.PendingComparisonCount > 0 {
 		// The commands of release 0.4 wait for this too. /readyz does not, since the node serves meanwhile.
-		description.ReadinessBlockingReason = "its hot data is not compared with the bucket yet, which must be healthy and lack no object"
+		description.ReadinessBlockingReason = "its hot data is not compared with the bucket yet; if that lasts, `tierkv verify` shows any outage or damaged object"
 	}
 	if err := m.Objects.GetRecentFailure(); err != nil {
 		description.ObjectStoreFailure = err.Error()

@@ -229,7 +229,7 @@ func (m *Manager) evictSpan(request nodeapi.EvictRequest) (kv.Empty, error) {
 		return m.evictTables(retentionWindows{}, nodeapi.EvictionByRequest, isSelected).hasReachedAll
 	}
 	if !m.waitUntil(evictTimeout, isEvicted) {
-		return kv.Empty{}, kv.NewError(kv.StatusRetry, "replicas of %s on node %d are busy, or their objects are not confirmed yet", request.Span, m.NodeID)
+		return kv.Empty{}, kv.NewError(kv.StatusRetry, "replicas of %s on node %d are busy, or their objects are not confirmed yet; `tierkv verify` names any that is damaged", request.Span, m.NodeID)
 	}
 	for _, s := range hostedReplicas {
 		if state := s.getState(); state != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -191,4 +192,16 @@ func TestLostObjectIsNotRebuiltFromGapOfAllReplicas(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLostObjectIsRebuiltFromLastUnverifiedCopy(t *testing.T) {
+	runCluster(t, nodetest.Options{LogLevel: slog.LevelError + 1}, func(c testCluster) {
+		c.uploadGeneration(func() { c.PutValue("new", "c", "e") })
+		upgraded := c.findFollower()
+		c.evictOn(slices.DeleteFunc(slices.Clone(c.Nodes), func(member *nodetest.Member) bool { return member == upgraded })...)
+		c.Bucket.SetObject(c.GetManifest().Runs[0][0].Table.Object.GetName(c.ReadSystemState().ClusterID), nil)
+		c.upgradeNode(upgraded, 0)
+		c.Sleep(time.Minute)
+		c.requireUnverifiedCount(0)
+	})
 }
