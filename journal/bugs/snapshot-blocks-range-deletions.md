@@ -12,4 +12,4 @@ Uploading before every attempt was rejected, since it adds a run to each range w
 **Test.** `TestRangeDeletionPreemptsSlowUploadOfSnapshot`, `TestRangeDeletionsDoNotPreventSnapshot`.
 One case of `TestOperationAndCrashAtEveryStepOfAnAttempt` required a deletion to wait 8 s for the first attempt. It now requires the later instant, and `TestRangeDeletionWaitsForShortUploadOfSnapshot` keeps the former check.
 
-**Cost.** Such a snapshot takes up to two more holds and uploads. The deletion took 1.2 s.
+**Cost.** Such a snapshot takes up to two more holds and uploads. The deletion took 1.2 s. Under a steady stream of deletions and a bucket latency of 500 ms, a model-run check measured 33 s instead of 15 s for the creation, and the same slowest deletion of 4 s, which is the third attempt's upload.

@@ -133,7 +133,7 @@ func TestRangeWithPartsOfTwoFormerRangesDividesNoWrite(t *testing.T) {
 		c.CreateFeed("all", "")
 		f.setRule(3)
 		for range 100 {
-			f.writeAtomically(10_000, "m/1/a/history/", "m/1/a/state/")
+			f.writeAtomically(2000, append(listKeys("m/1/a/history/", 9), "m/1/a/state/")...)
 			f.writeAtomically(1, "m/1/b/state/")
 		}
 		f.setRule(2)
