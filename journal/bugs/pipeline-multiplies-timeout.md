@@ -6,7 +6,7 @@
 
 **Cause.** Those commands end the node's internal pipeline, and a key's failures lasted for only one.
 
-**Fix.** The session keeps the failures of keys, and of the parts of range deletions, until it reads more input. A range deletion shares only a lack of availability, and only with the keys of the range that failed.
+**Fix.** The session keeps the failures of keys, and of the parts of range deletions, until it reads more input. A failed range deletion shares its error with later ones. Writes in the part that failed get one attempt: refusing them, as the first version did, was wrong for a range that refuses only its range deletions. A write that succeeds clears its keys' failures; the first version omitted that for range deletions, which a model-run check found.
 
 **Rejected.** Keeping them until the connection is idle: under a steady stream, a key would fail long after its range had returned.
 

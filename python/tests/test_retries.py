@@ -94,3 +94,15 @@ def test_write_that_finds_its_connection_closed_has_no_effect(monkeypatch):
         new_client._transport._has_compared_clusters = True
         with pytest.raises(tierkv.UnavailableError):
             new_client.put("key", "value")
+
+
+def test_rejected_call_is_retried_if_another_thread_has_replaced_its_channel(monkeypatch):
+    def reload_after_other_thread(endpoint):
+        endpoint._channel = None
+        return False
+
+    with serve_replies("Put", [build_status(StatusCode.UNAUTHENTICATED, has_no_effect=True), pb.PutResponse()]) as (client, requests):
+        monkeypatch.setattr("tierkv._endpoint._FILE_CHECK_INTERVAL_SECONDS", 3600)
+        monkeypatch.setattr("tierkv._endpoint.Endpoint.reload_tls_files", reload_after_other_thread)
+        client.put("key", "value")
+    assert len(requests) == 2

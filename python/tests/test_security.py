@@ -1,5 +1,6 @@
 import shutil
 import socket
+from pathlib import Path
 
 import pytest
 from conftest import run_command, start_process
@@ -51,3 +52,14 @@ def test_client_rereads_its_tls_files(secure_node):
             client.with_timeout(0.5).put("m/1", "value")
         shutil.copyfile("certs/ca.crt", "other/ca.crt")
         client.put("m/1", "value", if_exists=False)
+
+
+def test_empty_tls_file_is_refused_at_first_and_ignored_later(secure_node):
+    address, _ = secure_node
+    files = {"ca_file": "certs/ca.crt", "certificate_file": "certs/user-ingest.crt", "key_file": "certs/user-ingest.key"}
+    with tierkv.Client(address, timeout=120, **files) as client:
+        Path(files["key_file"]).write_bytes(b"")
+        assert not client._transport._endpoints[0].reload_tls_files()
+        client.put("m/1", "value")
+    with pytest.raises(tierkv.InvalidArgumentError, match="key is empty"):
+        tierkv.Client(address, **files)

@@ -61,7 +61,11 @@ class Endpoint:
         fork_guard.add_owner(self)
 
     def _read_tls_files(self) -> list[bytes | None]:
-        return [path.read_bytes() if path else None for path in self._tls_paths]
+        tls_files = [path.read_bytes() if path else None for path in self._tls_paths]
+        if b"" in tls_files:
+            # gRPC would abort the process for an empty key or certificate.
+            raise errors.InvalidArgumentError(f"the TLS file {self._tls_paths[tls_files.index(b'')]} is empty")
+        return tls_files
 
     def get_channel(self) -> Channel:
         if channel := self._channel:
@@ -91,7 +95,7 @@ class Endpoint:
 
     def reload_tls_files(self) -> bool:
         """Returns whether they have changed, so that the next call opens another channel."""
-        with self._lock, contextlib.suppress(OSError):  # A file can be missing while it is replaced.
+        with self._lock, contextlib.suppress(OSError, errors.InvalidArgumentError):  # A file can be missing or empty while it is replaced.
             self._file_check_time = time.monotonic()
             if (tls_files := self._read_tls_files()) != self._tls_files:
                 self._tls_files, self._channel = tls_files, None

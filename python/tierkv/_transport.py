@@ -13,7 +13,7 @@ import grpc
 from google.protobuf.message import Message
 
 from tierkv import errors
-from tierkv._endpoint import Endpoint
+from tierkv._endpoint import Channel, Endpoint
 from tierkv._fork import fork_guard
 from tierkv._status import convert_call_error, convert_result_error
 from tierkv.v1 import tierkv_pb2 as pb
@@ -87,7 +87,8 @@ class Transport:
                 self._call_until("BatchGet", pb.BatchGetRequest(), time.monotonic() + timeout, is_write=False)
             while True:
                 endpoint = self._select_endpoint(time.monotonic() + min(timeout, _MIN_ATTEMPT_SECONDS))
-                start_call = endpoint.get_channel().channel.unary_stream(f"/tierkv.v1.KV/{method}", response_deserializer=decode)
+                channel = endpoint.get_channel()
+                start_call = channel.channel.unary_stream(f"/tierkv.v1.KV/{method}", response_deserializer=decode)
                 call = start_call(request.SerializeToString(), metadata=self._metadata)
                 try:
                     for response in call:
@@ -95,7 +96,7 @@ class Transport:
                         yield response
                     return
                 except grpc.RpcError as failure:
-                    error, endpoint.penalty_end_time = _convert_failure(endpoint, failure, is_write=False), time.monotonic() + _PENALTY_SECONDS
+                    error, endpoint.penalty_end_time = _convert_failure(endpoint, channel, failure, is_write=False), time.monotonic() + _PENALTY_SECONDS
                     attempts = attempts or _iterate_attempts(time.monotonic() + timeout)
                     # The node has already waited for its ranges, as another would.
                     is_stalled = failure.code() == grpc.StatusCode.DEADLINE_EXCEEDED
@@ -158,31 +159,32 @@ class Transport:
                 self._has_compared_clusters = True
 
     def _fetch_cluster_id(self, endpoint: Endpoint, deadline: float) -> str:
-        metadata = [*self._metadata, (_CLUSTER_HEADER, "")]
+        channel, metadata = endpoint.get_channel(), [*self._metadata, (_CLUSTER_HEADER, "")]
         try:
-            _, call = endpoint.get_channel().methods["BatchGet"].with_call(b"", timeout=deadline - time.monotonic(), metadata=metadata)
+            _, call = channel.methods["BatchGet"].with_call(b"", timeout=deadline - time.monotonic(), metadata=metadata)
         except grpc.RpcError as failure:
-            raise _convert_failure(endpoint, failure, is_write=False) from None
+            raise _convert_failure(endpoint, channel, failure, is_write=False) from None
         return str(dict(call.initial_metadata()).get(_CLUSTER_HEADER, ""))
 
     def _call_endpoint(self, endpoint: Endpoint, method: str, payload: bytes, deadline: float, is_write: bool) -> Any:
         if is_write and not endpoint.is_connected():
             # A write that times out while it connects has the same status as one without a response, so a read of no keys connects first.
             self._call_endpoint(endpoint, "BatchGet", b"", deadline, is_write=False)
-        timeout = deadline - time.monotonic()
+        channel, timeout = endpoint.get_channel(), deadline - time.monotonic()
         try:
-            response = endpoint.get_channel().methods[method](payload, timeout=timeout, metadata=self._metadata)
+            response = channel.methods[method](payload, timeout=timeout, metadata=self._metadata)
         except grpc.RpcError as failure:
-            raise _convert_failure(endpoint, failure, is_write) from None
+            raise _convert_failure(endpoint, channel, failure, is_write) from None
         if deadline - time.monotonic() < timeout / 4:
             # A batch succeeds even if the node has retried all its items in vain.
             endpoint.penalty_end_time = deadline + _PENALTY_SECONDS
         return response
 
 
-def _convert_failure(endpoint: Endpoint, failure: grpc.RpcError, is_write: bool) -> errors.Error:
+def _convert_failure(endpoint: Endpoint, channel: Channel, failure: grpc.RpcError, is_write: bool) -> errors.Error:
     error = convert_call_error(failure, is_write)
-    if isinstance(error, errors.UnauthenticatedError) and endpoint.reload_tls_files():
+    # Another thread may have reloaded the files since the call began.
+    if isinstance(error, errors.UnauthenticatedError) and (endpoint.reload_tls_files() or endpoint.get_channel() is not channel):
         return errors.UnavailableError(f"the TLS files have changed since the connection was made: {error}")
     return error
 

@@ -1,6 +1,9 @@
 package pipeline
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 )
@@ -11,7 +14,7 @@ const maxFailedKeyCount = 4096
 // FailureSet carries keyFailures from one pipeline to the next. The zero value is empty, and a nil set stays empty.
 type FailureSet struct {
 	keys map[keyspace.Key]*keyFailures
-	// spans has the failures of range deletions, which count as unconditional writes.
+	// spans has the failures of range deletions.
 	spans []spanFailure
 }
 
@@ -61,19 +64,22 @@ func (f *FailureSet) findFailure(request *kv.Request) (failure *kv.Response) {
 		if failures := f.keys[keyspace.Key(key)]; failures != nil && failures[index] != nil {
 			failure = failures[index]
 		}
-		for _, failed := range f.spans {
-			if index == unconditionalWriteIndex && failed.span.Contains(key) {
-				failure = failed.response
-			}
-		}
 	})
 	return failure
 }
 
+// isInFailedSpan reports whether write gets only one attempt. It needs that, since a range can refuse only its range deletions.
+func (f *FailureSet) isInFailedSpan(write *kv.Request) bool {
+	return f != nil && slices.ContainsFunc(f.spans, func(failed spanFailure) bool { return failed.span.Contains(write.Key) })
+}
+
 // RecordDeletion takes the result of the part of a range deletion that one range holds. The set must not be nil.
 func (f *FailureSet) RecordDeletion(span keyspace.Span, response kv.Response) {
-	if response.Status == kv.StatusRetry {
+	switch response.Status {
+	case kv.StatusRetry:
 		f.spans = append(f.spans, spanFailure{span, &response})
+	case kv.StatusOK:
+		maps.DeleteFunc(f.keys, func(key keyspace.Key, _ *keyFailures) bool { return span.ContainsKey(key) })
 	}
 }
 

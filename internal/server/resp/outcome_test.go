@@ -71,10 +71,42 @@ func TestFailureIsSharedAcrossAtomicWritesAndRangeDeletions(t *testing.T) {
 			input := io.MultiReader(strings.NewReader(strings.Repeat(commands, 4)+"SET other 1\n"), readerFunc(func() { isRepaired.Store(true) }), strings.NewReader("SET m/1/state 2\n"))
 			actual := runSession(cluster.NewRouter(t), input, 2*time.Second)
 			messages := slices.Compact(slices.Sorted(slices.Values(regexp.MustCompile(`attempt \d+`).FindAllString(actual, -1))))
-			if !regexp.MustCompile(`^(`+unavailable+`){8}\+OK \+OK$`).MatchString(actual) || len(messages) == 0 || len(messages) > 1+strings.Count(commands, "GET") {
+			if !regexp.MustCompile(`^(`+unavailable+`){8}\+OK \+OK$`).MatchString(actual) || len(messages) == 0 || len(messages) > 2 {
 				t.Errorf("replied %s", actual)
 			}
 		})
+	}
+}
+
+func TestRangeDeletionEndsTheReadFailureOfItsKeys(t *testing.T) {
+	cluster := rpctest.StartCluster(t)
+	var isDeleted atomic.Bool
+	cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+		if call.Kind == kv.KindGet && !isDeleted.Load() {
+			call.Complete(kv.Response{Status: kv.StatusRetry})
+			return
+		}
+		isDeleted.CompareAndSwap(false, call.Kind == kv.KindDeleteRange)
+		call.Complete(serve())
+	})
+	actual := runSession(cluster.NewRouter(t), strings.NewReader("GET cold\nDELPREFIX c\nGET cold\n"), 2*time.Second)
+	if !regexp.MustCompile(`^-UNAVAILABLE [^-]+ \+OK \$-1$`).MatchString(actual) {
+		t.Errorf("replied %s", actual)
+	}
+}
+
+func TestRefusedRangeDeletionFailsNoWriteOfItsSpan(t *testing.T) {
+	cluster := rpctest.StartCluster(t)
+	cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+		if call.Kind == kv.KindDeleteRange {
+			call.Complete(kv.Response{Status: kv.StatusRetry})
+		} else {
+			call.Complete(serve())
+		}
+	})
+	actual := runSession(cluster.NewRouter(t), strings.NewReader("DELPREFIX p\nSET p1 1\n"), 2*time.Second)
+	if !regexp.MustCompile(`^-UNAVAILABLE [^-]+ \+OK$`).MatchString(actual) {
+		t.Errorf("replied %s", actual)
 	}
 }
 
