@@ -92,3 +92,14 @@ A test with a tiny log budget also passed through the log, not the snapshot that
 The test had applied each edit to the original file, so the second replaced the first, and the remaining edit was harmless. With both, 10 of 100 seeds fail, or 16 with the extra calls, which were dropped.
 
 At commit `3100157`, the test found each of the 36 bugs of that time within 98 seeds.
+
+## Hot lists
+
+One run each from seed 1, without a profile. The first three were found by the check at each change of a hot list.
+
+| Bug | Seeds up to the first failure |
+|---|---|
+| An increment omits backfilled tables | 345 |
+| A backfill ignores the range deletions during its copy | 1 |
+| The tables that a snapshot keeps miss range deletions | 11 |
+| A rebuild takes writes that are not uploaded | 114 |

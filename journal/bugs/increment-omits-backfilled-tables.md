@@ -18,7 +18,7 @@ A damaged object cannot be compared, and the first version of this fix therefore
 
 **What an independent check found.** The comparison excused a missing key if any part of its cold table was evicted, so a split exposed the gap. It now decides by key, and what it cannot compare counts as evicted. Replicas that had all found a difference still rebuilt the object, so that result is now stored and passed on. An upgrade in a bucket outage went on until no replica could serve hot keys, so such a replica now avoids the leadership, and `node wait-ready` waits for its comparison.
 Requiring two copies of every table left a last copy unusable, which 0.4 would have used.
-If every copy has one gap, and its table is lost before any comparison, only a missing key of a whole table shows the gap. The runbook therefore begins with `verify`.
+If every copy has one gap, and its table is lost before any comparison, only a missing key of a whole table shows the gap. No other evidence exists, and refusing every such rebuild would lose the tables of clusters without a gap. The runbook therefore begins with `verify` (`TestKnownIssueGapOfAllReplicasEntersRebuiltTable`).
 
 **Simulator.** It checks each hot list before and after every change, from its own decoding of the tables, and a directed fault shuffles the steps above. A backfill now also follows a checkpoint, since its tables could reflect range deletions that the stored state lacked.
 

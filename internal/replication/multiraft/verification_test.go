@@ -205,3 +205,23 @@ func TestLostObjectIsRebuiltFromLastUnverifiedCopy(t *testing.T) {
 		c.requireUnverifiedCount(0)
 	})
 }
+
+// The lost table was the only evidence of the gap, and the entry count of a clipped one proves nothing.
+func TestKnownIssueGapOfAllReplicasEntersRebuiltTable(t *testing.T) {
+	nodetest.RunKnownIssue(t, nodetest.Options{LogLevel: slog.LevelError + 1}, "the key has its old value", func(cluster *nodetest.Cluster, hasGap bool) bool {
+		c := testCluster{cluster, t}
+		c.PutValue("old", "c", "e")
+		omitted := c.uploadGeneration(func() { c.PutValue("new", "c", "e") })
+		if c.SplitAt("d"); !hasGap {
+			omitted = 0
+		}
+		c.Bucket.SetObject(c.GetManifest().Runs[0][0].Table.Object.GetName(c.ReadSystemState().ClusterID), nil)
+		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		for _, member := range c.Nodes {
+			c.upgradeNode(member, omitted)
+		}
+		c.Bucket.SetFaults(objstore.Faults{})
+		c.WaitUntil("no replica is unverified", func() bool { return c.SumMetric(unverifiedReplicasMetric) == 0 })
+		return string(c.GetKey("c").Value) == "old"
+	})
+}
