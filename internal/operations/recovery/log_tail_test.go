@@ -19,6 +19,14 @@ import (
 // accepts, and nothing more. It then recovers the range from that node.
 func recoverFromTail(t *testing.T, c *nodetest.Cluster, isSelected func(*rangestate.Command) bool, run func()) {
 	t.Helper()
+	isolateSurvivorWithTail(t, c, isSelected, run)
+	c.RequireNoError(newClient(c).RecoverRanges(nil))
+	c.RequireIntact()
+}
+
+// isolateSurvivorWithTail is recoverFromTail without the recovery.
+func isolateSurvivorWithTail(t *testing.T, c *nodetest.Cluster, isSelected func(*rangestate.Command) bool, run func()) {
+	t.Helper()
 	rangeID, survivor, hasEntry := moveRange(c, "a", c.Nodes...), c.Nodes[2], false
 	// A survivor that is behind would reject the only append with the command.
 	c.Sleep(time.Second)
@@ -37,36 +45,28 @@ func recoverFromTail(t *testing.T, c *nodetest.Cluster, isSelected func(*rangest
 	}
 	killNodes(c, c.Nodes[:2]...)
 	removeFilter()
-	client := newClient(c)
-	err := client.RecoverRanges(nil)
-	if isSelected(&rangestate.Command{RecoverSpan: &rangestate.RecoverSpan{}}) && errors.Is(err, recovery.ErrUncertainKeys) {
-		// Without a later point, the survivor's log is the same as after an aborted span recovery.
-		client.Deadline, client.UncertainKeys = c.GetDeadline(), recovery.DropUncertainKeys
-		err = client.RecoverRanges(nil)
-	}
-	c.RequireNoError(err)
-	c.RequireIntact()
 }
 
-// runWithEachPoint also runs test with a last step after which the point follows the entry, and its objects are gone.
-func runWithEachPoint(t *testing.T, test func(t *testing.T, c *nodetest.Cluster, finish func(*nodetest.Cluster))) {
+// runWithEachPoint runs test with the newest point before and after the entry.
+func runWithEachPoint(t *testing.T, test func(t *testing.T, c *nodetest.Cluster, isPointLater bool)) {
 	for _, isPointLater := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isPointLater=%t", isPointLater), func(t *testing.T) {
-			nodetest.Run(t, newRangeOptions(3), func(c *nodetest.Cluster) {
-				test(t, c, func(c *nodetest.Cluster) {
-					if isPointLater {
-						c.CompactSpan(keyspace.UserSpan)
-						c.CollectGarbage()
-						c.CollectGarbage()
-					}
-				})
-			})
+			nodetest.Run(t, newRangeOptions(3), func(c *nodetest.Cluster) { test(t, c, isPointLater) })
 		})
 	}
 }
 
+// collectIfPointLater is the last step after which the point follows the entry, and its objects are gone.
+func collectIfPointLater(c *nodetest.Cluster, isPointLater bool) {
+	if isPointLater {
+		c.CompactSpan(keyspace.UserSpan)
+		c.CollectGarbage()
+		c.CollectGarbage()
+	}
+}
+
 func TestUnappliedRestoreTakesEffect(t *testing.T) {
-	runWithEachPoint(t, func(t *testing.T, c *nodetest.Cluster, finish func(*nodetest.Cluster)) {
+	runWithEachPoint(t, func(t *testing.T, c *nodetest.Cluster, isPointLater bool) {
 		for _, value := range []string{"old", "new"} {
 			c.PutValue(value, "a", "z", value)
 			c.TierAll()
@@ -81,24 +81,34 @@ func TestUnappliedRestoreTakesEffect(t *testing.T) {
 		recoverFromTail(t, next, func(command *rangestate.Command) bool { return command.LoadManifest != nil }, func() {
 			_, err = backup.Restore(next.Router, backup.RestoreOptions{Options: options})
 			c.RequireNoError(err)
-			finish(next)
+			collectIfPointLater(next, isPointLater)
 		})
 	})
 }
 
 func TestUnappliedSpanRecoveryNamesNoCollectedObject(t *testing.T) {
-	runWithEachPoint(t, func(t *testing.T, c *nodetest.Cluster, finish func(*nodetest.Cluster)) {
+	runWithEachPoint(t, func(t *testing.T, c *nodetest.Cluster, isPointLater bool) {
 		c.PutValue("older", "a", "m", "n")
 		c.TierAll()
 		c.PutValue("old", "a", "m")
 		pointID, expected := publishAll(c)
 		c.PutValue("hot", "b", "m", "o")
-		recoverFromTail(t, c, func(command *rangestate.Command) bool { return command.RecoverSpan != nil }, func() {
+		isolateSurvivorWithTail(t, c, func(command *rangestate.Command) bool { return command.RecoverSpan != nil }, func() {
 			span := keyspace.Span{Start: "c", End: "x"}
 			c.RequireNoError(newClient(c).RecoverSpan(span, pointID))
 			c.RevertExpected(span, expected)
-			finish(c)
+			collectIfPointLater(c, isPointLater)
 		})
+		client := newClient(c)
+		if !isPointLater {
+			// Without a later point, the survivor's log is the same as after an aborted span recovery.
+			if err := client.RecoverRanges(nil); !errors.Is(err, recovery.ErrUncertainKeys) {
+				t.Fatalf("RecoverRanges returned %v, expected ErrUncertainKeys", err)
+			}
+			client.Deadline, client.UncertainKeys = c.GetDeadline(), recovery.DropUncertainKeys
+		}
+		c.RequireNoError(client.RecoverRanges(nil))
+		c.RequireIntact()
 	})
 }
 
@@ -110,13 +120,13 @@ func expireKey(c *nodetest.Cluster, key string) {
 }
 
 func TestUnappliedExpiryTakesEffect(t *testing.T) {
-	runWithEachPoint(t, func(t *testing.T, c *nodetest.Cluster, finish func(*nodetest.Cluster)) {
+	runWithEachPoint(t, func(t *testing.T, c *nodetest.Cluster, isPointLater bool) {
 		c.PutValue("value", "a", "m/1", "m/2", "z")
 		publishAll(c)
 		c.PutValue("hot", "m/2")
 		recoverFromTail(t, c, func(command *rangestate.Command) bool { return command.ExpireData != nil }, func() {
 			expireKey(c, "m/1")
-			finish(c)
+			collectIfPointLater(c, isPointLater)
 		})
 	})
 }
