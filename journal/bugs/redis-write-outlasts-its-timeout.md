@@ -24,6 +24,7 @@ The session forgot its unknown keys at its next read. In the third case the clie
 - Ending the retries whenever input is unread: every long pipeline would fail at each failover.
 
 **What no fix covers.** An attempt that is on its way when the client closes can still take effect within its 10 s, as can one behind a cut link. The node has no event for either, and sees the same as with a client that waits.
+The 10 s count from the node's reading of the command. A model-run test delayed a `SET` and its FIN by 15 s on the client's link, and it overwrote a newer value, which disproved api.md's "but not later". No node can detect that delay; `IFNEWER` is the remedy.
 
 **Cost.** 10 bytes in a frame between nodes wherever the deadline changes. Go clients send none. A client that closes only its output counts as timed out if its input takes over 500 ms to read ahead during a stall.
 
