@@ -53,7 +53,7 @@ func (s *Status) checkDisks(problems *problemList) {
 	if nodes := s.selectNodes(func(node *NodeInfo) bool { return node.Load.HasErasedCheckpoints }); len(nodes) > 0 {
 		problems.addProblem("checkpoints_erased", SeverityCritical,
 			"Another program emptied checkpoints/*.log of "+formatIDs("node", nodes)+
-				", so a restart loses their replicas. Ranges without an intact majority refuse writes.",
+				", so a restart can lose their replicas. Ranges without an intact majority refuse writes.",
 			"Keep log rotation away from the data directories. Then restart these nodes ONE AT A TIME, "+
 				"each after the previous one has rejoined and no range is under-replicated.")
 	}

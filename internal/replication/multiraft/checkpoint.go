@@ -215,6 +215,7 @@ func (m *Manager) flushLockedReplicas(hostedReplicas []*hostedReplica, yielder s
 		defer s.releaseCheckpointLock()
 	}
 	jobs := beginCheckpoints(hostedReplicas, yielder)
+	m.includeUnchangedRecords(jobs)
 	defer func() {
 		for _, job := range jobs {
 			job.releaseJob()

@@ -2,10 +2,12 @@ package multiraft
 
 import (
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/replication/replicarecord"
 )
 
 // tableCheckInterval bounds the time for which a deleted table file exists only as an open descriptor.
@@ -20,7 +22,42 @@ func (m *Manager) RestoreFiles() error {
 		m.flushSignal.Notify()
 		m.Scheduler.Sleep(m.Tuning.TickInterval)
 	}
+	if err == nil {
+		err = m.Checkpoints.ReplaceErasedSegments(m.rewriteReplicaRecords)
+	}
 	return errors.Join(verifyErr, err, m.engine.RestoreFiles(m.log.RestoreFiles))
+}
+
+// ShouldRetainCheckpoint is checkpoint.Options.ShouldRetain. It rejects the records that rewriteReplicaRecords encodes again.
+func ShouldRetainCheckpoint(key string) bool {
+	return !strings.HasPrefix(key, replicarecord.RaftPrefix) && !strings.HasPrefix(key, replicarecord.StatePrefix) &&
+		!strings.HasPrefix(key, replicarecord.HotPrefix)
+}
+
+// rewriteReplicaRecords flushes each replica that has a checkpoint.
+func (m *Manager) rewriteReplicaRecords() error {
+	var hostedReplicas []*hostedReplica
+	m.visitReplicaFields(func(s *hostedReplica) {
+		if m.hasRecord(replicarecord.RaftPrefix, s.rangeID) {
+			hostedReplicas = append(hostedReplicas, s)
+		}
+	})
+	return m.flushReplicas(m.Scheduler.NewYielder(), hostedReplicas...)
+}
+
+// includeUnchangedRecords makes the jobs of a flush replace all records of their replicas while a checkpoint segment is erased.
+func (m *Manager) includeUnchangedRecords(jobs []*checkpointJob) {
+	if !m.Checkpoints.IsErased() {
+		return
+	}
+	for _, job := range jobs {
+		job.previousState = nil
+		job.hasNewHot = job.hasNewHot || m.hasRecord(replicarecord.HotPrefix, job.checkpoint.RangeID)
+	}
+}
+
+func (m *Manager) hasRecord(prefix string, rangeID keyspace.RangeID) bool {
+	return m.Checkpoints.HasKey(replicarecord.NewChange(prefix, rangeID, nil).Key)
 }
 
 // VerifyLogs reads the WAL and the checkpoints, and describes each that is damaged. The flusher replaces a damaged WAL from memory.

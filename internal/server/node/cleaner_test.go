@@ -80,6 +80,8 @@ func TestRunningNodesSurviveLogCleaner(t *testing.T) {
 		{name: "truncated WAL", prefix: "wal/", clean: truncateFile},
 		{name: "truncated WAL before shutdown", prefix: "wal/", clean: truncateFile, isShutDownAtOnce: true},
 		{name: "overwritten WAL before shutdown", prefix: "wal/", clean: overwriteLastSector, isShutDownAtOnce: true},
+		{name: "overwritten checkpoints before shutdown", prefix: "checkpoints/", clean: overwriteLastSector, isShutDownAtOnce: true},
+		{name: "truncated checkpoints before shutdown", prefix: "checkpoints/", suffix: ".log", clean: truncateFile, isShutDownAtOnce: true},
 		{name: "deleted tables", prefix: "tables/", clean: vfs.FS.Remove},
 		{name: "deleted tables before shutdown", prefix: "tables/", clean: vfs.FS.Remove, isShutDownAtOnce: true},
 		{name: "deleted tables and links", prefix: "tables/", clean: removeTableAndLinks},
@@ -307,6 +309,33 @@ func TestErasedCheckpointsRefuseWritesUntilRollingRestart(t *testing.T) {
 		}
 		c.PutValue("value", "other")
 		c.RequireIntact()
+	})
+}
+
+func TestShutdownReplacesErasedCheckpointsOfIdleAndMergedRanges(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		c.PutValue("cold", "a", "n", "y")
+		c.TierAll()
+		c.PutValue("flushed", "b", "o", "z")
+		c.SplitAt("m")
+		c.SplitAt("x")
+		c.MergeAt("x")
+		c.DeleteRange(keyspace.NewPrefixSpan("n"))
+		c.PutValue("logged", "c")
+		// In the second iteration, the retained values are those that the start has read.
+		for range 2 {
+			c.Sleep(30 * time.Second)
+			cleanFiles(c, "", ".log", truncateFile)
+			c.Sleep(5 * time.Second)
+			for _, member := range c.Nodes {
+				member.RecordShutdown(c.GetDeadline())
+				c.CutPower(member)
+			}
+			for _, member := range c.Nodes {
+				c.StartNode(member)
+			}
+			c.RequireIntact()
+		}
 	})
 }
 

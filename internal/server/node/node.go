@@ -115,7 +115,7 @@ func (n *Node) openDataDirectory() (err error) {
 func (n *Node) openStores() error {
 	checkpoints, records, err := checkpoint.Open(checkpoint.Options{
 		FS: n.ballast, Directory: checkpointDirectory, Scheduler: n.environment.Scheduler, Metrics: n.metrics,
-		SegmentSize: n.config.Tuning.CheckpointSegmentSize, Logger: n.environment.Logger,
+		SegmentSize: n.config.Tuning.CheckpointSegmentSize, Logger: n.environment.Logger, ShouldRetain: multiraft.ShouldRetainCheckpoint,
 	})
 	if err != nil {
 		return fmt.Errorf("open the checkpoints: %w", err)

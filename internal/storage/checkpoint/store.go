@@ -27,6 +27,8 @@ type Options struct {
 	Logger    *slog.Logger
 	// SegmentSize is the unit of compaction, 4 MiB by default. Disk use settles at twice the live data plus about four segments.
 	SegmentSize int64
+	// ShouldRetain, if set, selects the keys whose values stay in memory for ReplaceErasedSegments.
+	ShouldRetain func(key string) bool
 }
 
 // Change sets Key to Value, or deletes it if Value is nil.
@@ -50,13 +52,15 @@ type Store struct {
 	compactionMutex  *sched.Mutex
 
 	recoveredSequence wal.Sequence
+	shouldRetain      func(key string) bool
 
 	// mutex orders appends with updates of locations.
-	mutex     sync.Mutex
-	locations map[string]location
-	liveBytes int64
-	failure   error
-	record    []byte // scratch space
+	mutex          sync.Mutex
+	locations      map[string]location
+	retainedValues map[string][]byte
+	liveBytes      int64
+	failure        error
+	record         []byte // scratch space
 }
 
 // Open recovers or creates a store and returns its contents. Damage to synced data is an error that wraps codec.ErrCorrupt.
@@ -66,6 +70,8 @@ func Open(options Options) (*Store, map[string][]byte, error) {
 		compactionSignal: options.Scheduler.NewSignal(),
 		compactionMutex:  sched.NewMutex(options.Scheduler),
 		locations:        map[string]location{},
+		retainedValues:   map[string][]byte{},
+		shouldRetain:     options.ShouldRetain,
 	}
 	values := map[string][]byte{}
 	log, err := wal.Open(wal.Options{
@@ -127,7 +133,7 @@ func (s *Store) GetAllocatedBytes() int64 { return s.log.GetAllocatedBytes() }
 // RestoreFiles writes the files again that another process has deleted.
 func (s *Store) RestoreFiles() error { return s.log.RestoreFiles() }
 
-// VerifyFiles reads the store's files, and reports whether they are intact. If not, IsErased is true from then on.
+// VerifyFiles reads the store's files, and reports whether they are intact. If not, IsErased is true until ReplaceErasedSegments.
 func (s *Store) VerifyFiles() (isIntact bool, _ error) { return s.log.VerifySegments() }
 
 // IsErased reports whether another process has emptied or overwritten a file. Commits still succeed, but Open will not.
@@ -149,7 +155,11 @@ func (s *Store) updateLocations(sequence wal.Sequence, changes []Change) {
 		s.liveBytes -= s.locations[change.Key].size
 		if change.Value == nil {
 			delete(s.locations, change.Key)
+			delete(s.retainedValues, change.Key)
 			continue
+		}
+		if s.shouldRetain != nil && s.shouldRetain(change.Key) {
+			s.retainedValues[change.Key] = bytes.Clone(change.Value)
 		}
 		size := change.estimateEncodedSize()
 		s.locations[change.Key] = location{sequence: sequence, changeIndex: index, size: size}
