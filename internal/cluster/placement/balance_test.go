@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
 )
 
@@ -141,6 +142,27 @@ func TestRestartedNodeLeadsOnlyAfterCatchingUp(t *testing.T) {
 	}
 	c.runUntilSettled()
 	c.requireBalanced("leader count", countLeader, 0.05)
+}
+
+// Node 3 is idle and current in two thirds of its ranges, while its peers carry the whole load.
+func TestKnownIssueRecoveringNodeDoesNotRelieveOverloadedPeers(t *testing.T) {
+	testcheck.ExpectTriggeredFailure(t, "the returned node gets no leadership", func(isLagging bool) bool {
+		c := newTestCluster(t, 3, 3, 300, 3)
+		c.setLive(false, 3)
+		c.runUntilSettled()
+		c.setLive(true, 3)
+		for i := range c.Ranges[1:] {
+			stats := &c.Ranges[i+1].Stats
+			stats.Load = 2000
+			if isLagging && i%3 == 0 {
+				stats.LaggingNodes = []keyspace.NodeID{3}
+			}
+		}
+		c.runUntilSettled()
+		c.advanceTime(c.Settings.SplitDelay)
+		c.runUntilSettled()
+		return c.sumByNode(countLeader)[2] == 0
+	})
 }
 
 func TestBusyRegionSpreadsOverNodes(t *testing.T) {

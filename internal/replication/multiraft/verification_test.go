@@ -225,3 +225,22 @@ func TestKnownIssueGapOfAllReplicasEntersRebuiltTable(t *testing.T) {
 		return string(c.GetKey("c").Value) == "old"
 	})
 }
+
+// The entry count of a clipped table cannot confirm an unverified copy, so the rebuild requires two.
+func TestKnownIssueLastUnverifiedCopyOfClippedTableIsUnusable(t *testing.T) {
+	nodetest.RunKnownIssue(t, nodetest.Options{LogLevel: slog.LevelError + 1}, "the lost table is not rebuilt", func(cluster *nodetest.Cluster, isClipped bool) bool {
+		c := testCluster{cluster, t}
+		c.uploadGeneration(func() { c.PutValue("new", "c", "e") })
+		if isClipped {
+			c.SplitAt("d")
+		}
+		upgraded := c.findFollower()
+		c.evictOn(slices.DeleteFunc(slices.Clone(c.Nodes), func(member *nodetest.Member) bool { return member == upgraded })...)
+		lostObject := c.GetManifest().Runs[0][0].Table.Object
+		c.Bucket.SetObject(lostObject.GetName(c.ReadSystemState().ClusterID), nil)
+		c.upgradeNode(upgraded, 0)
+		c.Sleep(time.Minute)
+		c.CollectGarbage()
+		return c.SumMetric(unverifiedReplicasMetric) > 0 && c.GetManifest().Runs[0][0].Table.Object == lostObject
+	})
+}
