@@ -1,5 +1,46 @@
 # Targets
 
+## Bugs of release 0.4
+
+Each fix has a file in [bugs/](bugs/) that names its ID. "Checked" means that a second model-run test attacked the fix on real processes. † marks a fix that needs cluster version 5 for its full effect.
+
+| IDs | State |
+|---|---|
+| L38, L39†, L42 to L51, L53 to L58, L60† to L63, L66, L68 to L73, L75†, L76†, L77, L78, L81 | Fixed and checked. The check did not use the triggers of L42, L43, L47 and L58, or a wrong date for L68. |
+| L37 | Fixed and checked twice. Open: `GapOfAllReplicasEntersRebuiltTable`, a wrong answer, and the last copy of a clipped, damaged table after the upgrade. |
+| L40, L41 | Fixed and checked twice. The last repairs of the pipe into `batch write` are not checked. |
+| L52†, L59† | Fixed and checked twice. A feed response of 48 MiB can still divide a write. The last repair of L59, for a client of 0.4, is not checked. |
+| L64, L65 | The possible parts are fixed and checked; the journal argues why the rest has no fix. |
+| L67, L82† | Fixed and checked. Open: `TableWithTombstonesIsNotRebuiltAboveImportedKey`. L67's read [makes a zone's return worse](cost-of-0.5-fixes.md#faults-at-high-load). |
+| L74 | Fixed and checked. A deletion that reached no survivor and no cycle is now undone with a warning also where 0.4 demanded a choice. |
+| L79 | The possible part is fixed and checked. Its original script cannot pass. |
+| L80 | Fixed and checked for the WAL. The fix for checkpoints is not checked. |
+| S5 to S10 | Fixed and checked |
+| M5, M6, M8 | Fixed. M5 and M6 passed three times on a quiet machine, and M8 once. M6 still has stalled seconds, and M8 does not warm scans. |
+| M1, M7 | Changed, with unit tests. M1's scenario still fails, and M7 has no script. Refusals for space do not throttle. |
+| M2 | Open, and worse than in 0.4 |
+| M3, M4 | Open; not started |
+| H31, H35, H36†, H37 to H42, H44, H45, H47 | Fixed. H31's memory bound and H35 have no directed check. |
+| H43, H46 | Fixed in part: `ClaimOfCopyStopsMoveAfterCrash`, `IncompressibleExportKeepsMergedReplica` |
+| H6 | Refused at once; the limit stays |
+| H14, H29, H30, H32, H33, H34, B24 | Open, with known-issue tests. Those of H29, H32 and M3 show a cause, and not the memory or time itself. |
+| B23, B25† to B36, B38 to B43† | Fixed. B40 doubles the time of a snapshot under steady range deletions. |
+| B37 | Gone with the support for nodes of 0.3 |
+| The 26 earlier known issues | Not started |
+| Bugs without scripts | The first `status` after a kill and four items of the status page are fixed. Open without tests: sizes after a split, the "refused" count, a bucket outage shown as `unavailable`, the probe writes of `bench meters`, the log line for another cluster, and the changelog's note for 0.1. |
+
+New leads, from reading or from one run, without tests:
+
+- A pinned copy may delete its original's recovery points. Recovery's node methods are authorized only on arrival.
+- Each `BeginImport` voids its range's uploads and compactions, so a tenant could starve a shared range. `restore` may drop import records above a user's limit, and one tenant's client of 0.4 can block another's `import begin`.
+- `status` said `ok` 3 s after `verify` had found damaged checkpoints, and shows no mismatch of hot tables. `/readyz` does not wait for their comparison after an upgrade.
+- With stalled follower disks, a logged Redis write may become visible after its 10 s. A cycle that misses a range may clear `objects_lost`.
+- The simulator excuses errors that name an object which it has ever damaged, also after its restoration.
+
+## Performance
+
+No target was measured again for 0.5, apart from [the cost of its fixes](cost-of-0.5-fixes.md). G6's request rate has probably risen with L67's reads.
+
 The state of each target. A figure marked 0.3 was measured for that release or an earlier one ([performance.md](../docs/performance.md)), and not repeated since.
 The layouts are those of [benchmark.md](../docs/benchmark.md).
 
@@ -39,14 +80,14 @@ The layouts are those of [benchmark.md](../docs/benchmark.md).
 
 | Goal | State |
 |---|---|
-| No known loss | None is known inside the fault model; the rest are [limits](../docs/guarantees.md#limits-of-the-fault-model). The [final check](final-check.md) lists six promises that have become weaker, none at a risk to data. |
+| No known loss | See [the bugs](#bugs-of-release-04), and the [limits](../docs/guarantees.md#limits-of-the-fault-model). The [final check](final-check.md) of 0.4 lists six promises that have become weaker, none at a risk to data. |
 | 30,000 fresh simulator seeds | Not reached: about 23,000 ran, 4,000 of them on the final code and the others on commits shortly before it. Seven failed: four product bugs and two wrong checks are fixed, and the copy's claim below is a refusal by design. All 67 planted bugs were found, also on earlier commits. |
-| Rolling upgrade: no error, no stall over 1 s | Met with the real 0.3: the longest call took under 100 ms on 3 nodes and 502 ms on 30. The Kubernetes steps have not been run. |
+| Rolling upgrade: no error, no stall over 1 s | Met with the real 0.4 on 3 nodes: the longest call took 63 ms in one run. 30 nodes were not repeated. The Kubernetes steps have not been run. |
 | Overload at three times the peak: no election, no unknown outcome, 80% of the peak | Met in 40 of 40 simulated schedules for the Go client. RESP and unary gRPC still have unknown outcomes. |
 | Legal input stays within `--memory-limit` | Missed at 128 MiB, for values of 4 MiB and for 1,000 busy Redis connections. Caches follow a lowered cgroup limit only after a restart. |
 | A slow request is logged with its phases | Built. |
 | S3 behaviours | Built against `s3sim`. The error codes of KMS and directory buckets are not confirmed from Amazon's documentation, and unsorted listings are untested. |
-| Short manual | 34,700 words against a goal of 33,000. A new reader followed the tutorial and the runbooks, except for Kubernetes, systemd and Amazon S3. The README's tests take 8.5 minutes on two cores. |
+| Short manual | 36,600 words against a goal of 33,000. A new reader followed the tutorial and the runbooks, except for Kubernetes, systemd and Amazon S3. The README's tests take 8.5 minutes on two cores. |
 
 ## Leads without a test
 
@@ -55,9 +96,7 @@ None is known to lose data.
 - On separate machines, a degraded node leads nothing for minutes while its peers overload, and one overloaded node can go unrelieved for a minute. A power loss of all nodes under load takes 90 s or more to recover from ([runs](scale-out.md#release-04-on-separate-machines)).
 - A repair of a range with a surplus voter can [keep a node that has just died](bugs/ready-before-repair-of-retired-node.md), and is then retried for 20 s or more.
 - The first window of a cluster of 30 local nodes has a p99 of 1.5 to 2.9 s, in 0.3 too. The cause is unknown.
-- If a copy of a cluster has stored a claim, and most originals move before that is void, an original exits as a copy and needs the operator. The simulator rejects that exit, in one seed so far, and would do so for a restored node whose witnesses are down.
 - On a throttled and failing bucket without the system range, [leases lapse more often](bugs/claim-renewals-starve-leases.md) than in 0.3.
-- While the bucket lists snapshots but fails GETs of their records, a new system leader resolves and expires none, and with 256 of them `snapshot list` can take 32 s. This is from reading the code.
 - The simulator allows but does not require the tombstone of a failed deletion under an import. Its check of oscillating leaders counts the elections beside a term gap as one.
 - The RESP tests of large writes and of stops run without the pause monitor, so they no longer detect a false pause.
-- Some simulated tests depend on their seed: with others, `TestStaleStopObjectLosesNoWrite`, `TestAbstentionEnds`, `TestInterruptedRecoveryPreservesReturnToSnapshots` and `TestRecoveryKeepsWritesOfMajorityThatReturnsBeforeFence` have a command refused during their set-up. None then showed a loss.
+- Some simulated tests may depend on their seed. Six such set-ups are repaired, after the suites had run with two other seeds.

@@ -9,4 +9,6 @@
 **Fix.** From a queue delay of 20 ms on, a step is limited by a share of the ranges, up to an eighth, and a peer with an eighth of that delay is a receiver at any CPU use. A running transfer keeps the step's size.
 Below 20 ms nothing else changes, since hundreds of transfers would cost a healthy node more latency than they save.
 
+No run on real processes shows a gain for this change by itself ([runs](../cost-of-0.5-fixes.md#faults-at-high-load)).
+
 **Test.** The cases with 4,096 ranges, and "busy peers without a queue", of `TestTransfersOfOneRound`.

@@ -8,4 +8,6 @@
 
 **Fix.** `Open` divides the recovered hot lists into uploaded and pending bytes. The suggested measurement in `Start` would have followed the first heartbeats to the peers.
 
+The node now leads after 1.4 to 2.0 s ([runs](../cost-of-0.5-fixes.md#faults-at-high-load)).
+
 **Test.** `TestRestartedNodeAtEvictionLevelIsNotFull`.

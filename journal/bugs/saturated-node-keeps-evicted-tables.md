@@ -8,6 +8,6 @@
 
 **Fix.** A pass that has lasted a second frees its other files on 32 tasks, without pauses, so those waits overlap. A raw system call, which confirmed the cause, would block a processor on a real disk.
 
-**What remains.** Refusals for space do not slow their senders. Shrinking the connection's window, as for an overload, was rejected by reasoning: one full range would throttle the reads and writes of all others.
+**What remains.** The real scenario [still fails](../cost-of-0.5-fixes.md#faults-at-high-load), and no gain is shown for this change by itself. Refusals for space do not slow their senders. Shrinking the connection's window, as for an overload, was rejected by reasoning: one full range would throttle the reads and writes of all others.
 
 **Test.** `TestReclaimKeepsUpWithSlowCalls`.
