@@ -89,6 +89,8 @@ type batchRun struct {
 	hasWritten         bool
 	hasRequestedRoutes bool
 	lastPrinted        int
+	// hasFeedLines is set once a line has had the field that `feed read` adds.
+	hasFeedLines bool
 }
 
 // batchLine is one input line. err is set if it is invalid, and then it is not sent.
@@ -132,6 +134,13 @@ func addBatchFlags(command *cobra.Command) *batchRun {
 			}
 			flushLines := func(isBatchEnd bool) (hasKeptLines bool, _ error) {
 				err := cmp.Or(b.runCompleteLines(isBatchEnd), output.Flush())
+				if b.hasFeedLines && b.counts[exitUsage] > 0 {
+					// An empty pipe would acknowledge the refused lines.
+					if isBatchEnd {
+						err = cmp.Or(err, newUsageError("the cursor of `feed read` stays before the refused lines; read them into a file to pass them"))
+					}
+					return true, err
+				}
 				return b.isAtomic && len(b.atomic.open.lines) > 0, err
 			}
 			err = b.addInput(arguments, newFlushingReader(current.streamContext, input, flushLines))
@@ -205,6 +214,7 @@ func (b *batchRun) runCompleteLines(isBatchEnd bool) error {
 
 func (b *batchRun) addLine(number int, text []byte) error {
 	line := batchLine{number: number}
+	b.hasFeedLines = b.hasFeedLines || !b.hasKeyLines && bytes.Contains(text, []byte(`"sequence":`))
 	if line.request, line.err = b.parseLine(text); line.err == nil {
 		line.err = line.request.Validate()
 	}

@@ -52,6 +52,14 @@ func TestPipeIsEmptyOnlyOnceBatchWriteHasAppliedItsLines(t *testing.T) {
 	}
 }
 
+func TestRefusedFeedLineIsNotAcknowledged(t *testing.T) {
+	startModelCluster(t)
+	const validLine, spanLine = `{"key":"a","value":"1","sequence":1}` + "\n", `{"span":"deleted","start":"a","end":"b","sequence":2}` + "\n"
+	if err := deliverLines(t, startPipedBatchWrite(t), spanLine+validLine); !errors.Is(err, errPipeClosed) {
+		t.Errorf("the delivery of a span change gave %v, expected %v", err, errPipeClosed)
+	}
+}
+
 func TestFlushingReaderReturnsEachByteOfPipeOnce(t *testing.T) {
 	reader, writer, err := os.Pipe()
 	if err != nil {
