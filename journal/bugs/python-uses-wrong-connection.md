@@ -9,7 +9,7 @@
 | After 30 idle minutes, only one endpoint was used | gRPC closes idle channels, and only a call reopened one | Each check of a state reconnects |
 | Replacing the authority locked out running clients | The TLS files were read once | An endpoint rereads them while it is not connected, and when its credentials are rejected |
 
-A model-run check of the reload found two more bugs, both fixed and tested: an empty key file made gRPC abort the process, and of several threads only the one that reloaded the files repeated its call.
+A model-run check of the reload found two more bugs, both fixed and tested: an empty or zero-filled key file made gRPC abort the process, and of several threads only the one that reloaded the files repeated its call.
 
 **Rejected.** Checking the state at each call: each check releases the interpreter's lock, and 16 threads lost a fifth of their rate.
 

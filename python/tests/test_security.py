@@ -54,11 +54,12 @@ def test_client_rereads_its_tls_files(secure_node):
         client.put("m/1", "value", if_exists=False)
 
 
-def test_empty_tls_file_is_refused_at_first_and_ignored_later(secure_node):
+@pytest.mark.parametrize("content", [b"", bytes(256)], ids=["empty", "zero_filled"])
+def test_empty_tls_file_is_refused_at_first_and_ignored_later(secure_node, content):
     address, _ = secure_node
     files = {"ca_file": "certs/ca.crt", "certificate_file": "certs/user-ingest.crt", "key_file": "certs/user-ingest.key"}
     with tierkv.Client(address, timeout=120, **files) as client:
-        Path(files["key_file"]).write_bytes(b"")
+        Path(files["key_file"]).write_bytes(content)
         assert not client._transport._endpoints[0].reload_tls_files()
         client.put("m/1", "value")
     with pytest.raises(tierkv.InvalidArgumentError, match="key is empty"):

@@ -62,9 +62,10 @@ class Endpoint:
 
     def _read_tls_files(self) -> list[bytes | None]:
         tls_files = [path.read_bytes() if path else None for path in self._tls_paths]
-        if b"" in tls_files:
-            # gRPC would abort the process for an empty key or certificate.
-            raise errors.InvalidArgumentError(f"the TLS file {self._tls_paths[tls_files.index(b'')]} is empty")
+        for path, content in zip(self._tls_paths, tls_files, strict=True):
+            if content is not None and content[:1] in (b"", b"\0"):
+                # gRPC reads a C string, and would abort the process for an empty key or certificate.
+                raise errors.InvalidArgumentError(f"the TLS file {path} is empty or starts with a NUL byte")
         return tls_files
 
     def get_channel(self) -> Channel:
