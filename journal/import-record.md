@@ -40,3 +40,7 @@ A model-run test of the first version revived keys in four more ways.
 | A backup had no records, so an open import did not fail after `restore`. | The summary holds them. | `TestRecoveryFailsOpenImport` |
 | An import that began before finalization got its record only at its next command. | `upgrade finalize` stores it, marked so that a client of 0.4 can still finish the import. | The same, and `TestClientWithoutRecordsContinuesInheritedImport` |
 | 16 aborts with long prefixes displaced all finished records. | Aborted records have their own limit, and each user displaces its own first. The manual states the bound. | `TestFinishedRecordOutlastsAbortsAndImportsOfOtherUsers` |
+
+A second check found that the end of such an inherited import by a client of 0.4 was stored as an abort, so a repeat with 0.5 revived keys. That client sends the same request for a run and an abort, and no input ID.
+The record is now `finished` with an unknown input, which refuses any run of its prefix that could revive keys, and never counts as that run's success (`TestRunAfterClientWithoutRecordsEndsInheritedImportNeedsNewBegin`).
+The cost: while that record is kept, such runs need `import begin` first, even with other rows.

@@ -55,10 +55,13 @@ func TestExportImportsIntoAnotherCluster(t *testing.T) {
 
 func TestImportCommands(t *testing.T) {
 	c, path := startCluster(t, clusterOptions{}), filepath.Join(t.TempDir(), "readings.csv")
-	requireResult := func(commandLine string, exitCode int, text string) {
+	requireResult := func(commandLine string, exitCode int, texts ...string) {
 		t.Helper()
-		if result := c.tryCommand(strings.Fields(commandLine)...); result.exitCode != exitCode || !strings.Contains(result.output+result.errorOutput, text) {
-			t.Fatalf("%s gave %+v, expected exit code %d and %q", commandLine, result, exitCode, text)
+		result := c.tryCommand(strings.Fields(commandLine)...)
+		for _, text := range texts {
+			if result.exitCode != exitCode || !strings.Contains(result.output+result.errorOutput, text) {
+				t.Fatalf("%s gave %+v, expected exit code %d and %q", commandLine, result, exitCode, text)
+			}
 		}
 	}
 	run := "import run --prefix m/ --format csv --key-template m/{{meter}} --value-template {{wh|number}} " + path
@@ -77,7 +80,7 @@ func TestImportCommands(t *testing.T) {
 	if result := c.tryCommand("batch", "write", "--progress", "--file", path+".jsonl"); result.output != "" || !strings.HasPrefix(result.errorOutput, "1 lines succeeded") {
 		t.Errorf("batch write --progress gave %+v", result)
 	}
-	requireResult(run, 0, "The import has ended")
+	requireResult(run, 0, "Imported 3 rows", "The import has ended")
 	requireResult("batch get m/1 m/2 m/3", 1, "m/1\tok\tlive\nm/2\tnot found\nm/3\tok\t30\n")
 	requireResult("import abort --prefix m/", 1, "no import")
 	requireResult(run+" --overwrite", 0, "Imported 3 rows")

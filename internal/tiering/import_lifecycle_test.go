@@ -321,6 +321,25 @@ func TestClientWithoutRecordsContinuesInheritedImport(t *testing.T) {
 	})
 }
 
+func TestRunAfterClientWithoutRecordsEndsInheritedImportNeedsNewBegin(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{ClusterVersion: version.PreviousCluster}, func(c *nodetest.Cluster) {
+		f := newImportFixture(t, c)
+		f.options.AllowsDeletedKeys = true
+		f.beginImport()
+		f.RequireNoError(upgrade.FinalizeUpgrade(c.Router, c.GetDeadline()))
+		f.DeleteRange(f.getSpan(990, 1010))
+		status, err := f.getClient().GetStatus("")
+		f.RequireNoError(err)
+		request := importapi.SpanRequest{Span: importapi.GetSpan(""), ID: status.Holds[0].ID}
+		_, err = router.CallRange(f.Router, importapi.EndRange, "a", request, f.GetDeadline())
+		f.RequireNoError(err)
+		f.requireRefusal("has finished")
+		f.beginImport()
+		f.RequireNoError(f.runImport())
+		f.requireImported()
+	})
+}
+
 func TestRunSpansFinalization(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{ClusterVersion: version.PreviousCluster}, func(c *nodetest.Cluster) {
 		f := newImportFixture(t, c)

@@ -118,7 +118,8 @@ func (i *importer) checkEndRecord(request importapi.SpanRequest) error {
 	if !record.IsInherited || request.Span != importapi.GetSpan(record.Prefix) {
 		return newNoRecordError("the end of this import")
 	}
-	record.Phase = importmeta.PhaseAborted
+	// That client sends the same request for a run and for an abort, so the input is unknown.
+	record.Phase, record.InputID = importmeta.PhaseFinished, 0
 	change := importapi.ChangeRequest{Span: request.Span, Change: importmeta.Change{ReadSequence: sequence, Record: record}}
 	if _, err := router.CallRange(i.Router, importapi.ChangeRecord, keyspace.SystemKey, change, i.Scheduler.Now().Add(nodeapi.CommitTimeout)); err != nil {
 		return kv.NewError(kv.StatusRetry, "end the record of the import: %v", err)

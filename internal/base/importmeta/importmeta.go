@@ -51,6 +51,7 @@ type Record struct {
 	Prefix keyspace.Key `cbor:"2,keyasint"`
 	Phase  Phase        `cbor:"3,keyasint"`
 	// InputID names the rows of the run that may finish the import. It is zero before the first run.
+	// With PhaseFinished, zero means that a client of release 0.4 has finished or aborted the import.
 	InputID uint64 `cbor:"4,keyasint,omitempty"`
 	// RecoverySequence is that of the cluster's last recovery before a finished import's rows were checked.
 	RecoverySequence uint64 `cbor:"5,keyasint,omitempty"`

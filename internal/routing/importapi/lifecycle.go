@@ -133,7 +133,12 @@ func (c Client) openImport(options Options, inputID uint64) (importmeta.Record, 
 }
 
 func (o *opening) isFinishedRun(record importmeta.Record) bool {
-	return record.Phase == importmeta.PhaseFinished && record.Prefix == o.options.Prefix && record.InputID == o.inputID
+	return record.Phase == importmeta.PhaseFinished && record.Prefix == o.options.Prefix && record.InputID == o.inputID && o.inputID != 0
+}
+
+// isPossibleRepeat reports whether this is a run, and a client of release 0.4 has ended record with an unknown input.
+func (o *opening) isPossibleRepeat(record importmeta.Record) bool {
+	return record.Phase == importmeta.PhaseFinished && record.Prefix == o.options.Prefix && record.InputID == 0 && o.inputID != 0
 }
 
 func (o *opening) attemptOpen(status *Status) (importmeta.Record, error) {
@@ -155,6 +160,9 @@ func (o *opening) attemptOpen(status *Status) (importmeta.Record, error) {
 	case record.ID == 0 && status.ForgottenSpan != nil && slices.ContainsFunc(status.records, o.isFinishedRun):
 		return record, kv.NewError(kv.StatusInvalid, "an import of the same rows under prefix %.80q has finished, and a repeat could revive the keys "+
 			"that were erased since it began. To load the rows again nevertheless, first run `import begin --allow-deleted-keys`", o.options.Prefix)
+	case record.ID == 0 && status.ForgottenSpan != nil && slices.ContainsFunc(status.records, o.isPossibleRepeat):
+		return record, kv.NewError(kv.StatusInvalid, "a client of release 0.4 has finished or aborted an import under prefix %.80q, and a repeat could revive the keys "+
+			"that were erased since it began. To load the rows nevertheless, first run `import begin --allow-deleted-keys`", o.options.Prefix)
 	case err != nil:
 		return record, err
 	case o.inputID != 0 && record.InputID != 0 && record.InputID != o.inputID && !o.options.ReplacesUnfinishedRun:
@@ -201,7 +209,9 @@ func (o *opening) takeHolds(status *Status, record importmeta.Record) error {
 
 func newEndedError(record importmeta.Record) error {
 	cause := "has been aborted"
-	if record.Phase == importmeta.PhaseFinished {
+	if record.Phase == importmeta.PhaseFinished && record.InputID == 0 {
+		cause = "has been ended by a client of release 0.4"
+	} else if record.Phase == importmeta.PhaseFinished {
 		cause = "has been finished by a run with other rows"
 	}
 	return kv.NewError(kv.StatusFailed, "the import of prefix %.80q %s, so rows of this command are missing. "+
