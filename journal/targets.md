@@ -2,7 +2,7 @@
 
 ## Bugs of release 0.4
 
-Each fix has a file in [bugs/](bugs/) that names its ID. "Checked" means that a second model-run test attacked the fix on real processes. † marks a fix that needs cluster version 5 for its full effect.
+Each fix has a file in [bugs/](bugs/). "Checked" means that a second model-run test attacked the fix on real processes. † marks a fix that needs cluster version 5 for its full effect.
 
 | IDs | State |
 |---|---|
