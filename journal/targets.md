@@ -8,7 +8,7 @@ Each fix has a file in [bugs/](bugs/). "Checked" means that a second model-run t
 |---|---|
 | L38, L39†, L42 to L51, L53 to L58, L60† to L63, L66, L68 to L73, L75†, L76†, L77, L78, L81 | Fixed and checked. The check did not use the triggers of L42, L43, L47 and L58, or a wrong date for L68. |
 | L37 | Fixed and checked twice. Open: `GapOfAllReplicasEntersRebuiltTable`, a wrong answer, and the last copy of a clipped, damaged table after the upgrade. |
-| L40, L41 | Fixed and checked twice. The last repairs of the pipe into `batch write` are not checked. |
+| L40, L41 | Fixed and checked twice. The last repair of the pipe into `batch write` is not checked. Open: `KilledFeedReadDividesAtomicWrite`; and with `--atomic`, the pipe stops at over 64 successive changes of one group. |
 | L52†, L59† | Fixed and checked twice. A feed response of 48 MiB can still divide a write. The last repair of L59, for a client of 0.4, is not checked. |
 | L64, L65 | The possible parts are fixed and checked; the journal argues why the rest has no fix. |
 | L67, L82† | Fixed and checked. Open: `TableWithTombstonesIsNotRebuiltAboveImportedKey`. L67's read [makes a zone's return worse](cost-of-0.5-fixes.md#faults-at-high-load). |
