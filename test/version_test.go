@@ -97,9 +97,12 @@ func TestOtherReleaseIsRefused(t *testing.T) {
 		directory := t.TempDir()
 		newcomer := &devcluster.Node{Process: &devcluster.Process{Name: "the new node", LogPath: filepath.Join(directory, "node.log")}}
 		process := startProcess(t, newcomer.LogPath, slices.Concat([]string{program}, member.Command[1:], []string{"--data-dir", filepath.Join(directory, "data")})...)
-		waitUntil(t, func() error {
-			return checkLogLine(newcomer, fmt.Sprintf("has format version %d, and this release supports only", unknownVersion))
-		})
+		expected := fmt.Sprintf("has format version %d, and this release supports only", unknownVersion)
+		if program == otherCluster {
+			// The node itself refuses a cluster whose active version it cannot write.
+			expected = fmt.Sprintf("has format version %d, and this release supports only version %d", version.Cluster, unknownVersion)
+		}
+		waitUntil(t, func() error { return checkLogLine(newcomer, expected) })
 		requireNoError(t, stopProcess(process))
 	}
 
