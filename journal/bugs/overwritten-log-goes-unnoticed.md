@@ -18,3 +18,5 @@ A crash before that stop, or a disk too full for the flush, still retires the no
 **Cost.** A graceful stop and `verify` read the WAL once. The checkpoint values other than the replicas' Raft, state and hot records stay in memory.
 
 **Tests.** `TestVerifyFindsAndReplacesOverwrittenLog`, `TestShutdownReplacesErasedCheckpointsOfIdleAndMergedRanges`, `TestErasedSegmentIsDroppedOnlyAfterAllValuesAreStoredAgain`, and the cases "overwritten WAL before shutdown" and "... checkpoints before shutdown" of `TestRunningNodesSurviveLogCleaner`.
+
+Simulator seed 119529076449 then failed, since `verify` correctly reported a bit that the simulator had flipped in a checkpoint file. The simulator now accepts a damaged log after a bit flip, as it does damaged hot data, and after no other fault.
