@@ -19,4 +19,4 @@ A crash before that stop, or a disk too full for the flush, still retires the no
 
 **Tests.** `TestVerifyFindsAndReplacesOverwrittenLog`, `TestShutdownReplacesErasedCheckpointsOfIdleAndMergedRanges`, `TestErasedSegmentIsDroppedOnlyAfterAllValuesAreStoredAgain`, and the cases "overwritten WAL before shutdown" and "... checkpoints before shutdown" of `TestRunningNodesSurviveLogCleaner`.
 
-Simulator seed 119529076449 then failed, since `verify` correctly reported a bit that the simulator had flipped in a checkpoint file. The simulator now accepts a damaged log after a bit flip, as it does damaged hot data, and after no other fault.
+Simulator seed 119529076449 then failed, since `verify` correctly reported a bit that the simulator had flipped in a checkpoint file. The simulator now accepts a damaged log after a bit flip in a WAL or checkpoint file, and after no other fault.

@@ -54,7 +54,7 @@ var definitions = []definition{
 	{"zone_repair_delay", newDurationField(func(s *Settings) *time.Duration { return &s.ZoneRepairDelay }, time.Second),
 		"Replaces repair_delay, if longer, while most nodes of a zone with several nodes are down together."},
 	{"auto_balance", newBoolField(func(s *Settings) *bool { return &s.AutoBalance }),
-		"Moves replicas and leaders to even out counts, load and disk use. Repair and drain run regardless."},
+		"Moves replicas and leaders to even out counts, load and disk use. Repair, drain and leader zones apply regardless."},
 	{"auto_split", newBoolField(func(s *Settings) *bool { return &s.AutoSplit }),
 		"Splits ranges by load and size."},
 	{"split_size", newSizeField(func(s *Settings) *int64 { return &s.SplitSize }, 64<<10),

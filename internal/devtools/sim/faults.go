@@ -78,7 +78,7 @@ type faultState struct {
 	damagedObjects     map[string]bool
 	isShufflingCatchUp bool
 
-	hasSetWrongClocks, hasFlippedBits, hasChangedAddress bool
+	hasSetWrongClocks, hasFlippedBits, hasFlippedLogBits, hasChangedAddress bool
 }
 
 // injectFaults returns once the fault phase has ended and every fault is undone.

@@ -38,6 +38,7 @@ func (c *cluster) flipBits() {
 	}
 	c.hasFlippedBits = true
 	directory := drawItem(c.random, "checkpoints", "tables", "tables", "wal", "cache")
+	c.hasFlippedLogBits = c.hasFlippedLogBits || directory == "checkpoints" || directory == "wal"
 	files := slices.DeleteFunc(m.disk.ListFiles(), func(file vfs.FileInfo) bool { return file.Size == 0 || getTopDirectory(file.Name) != directory })
 	for range min(len(files), 1+c.random.IntN(6)) {
 		file := drawItem(c.random, files...)

@@ -140,7 +140,7 @@ func (a *adminCall) verifySpan() {
 func (c *cluster) checkProblems(problems []verify.Problem) {
 	for _, problem := range problems {
 		isExplained := problem.Kind == verify.ProblemHotData && (c.hasFlippedBits || slices.Contains(c.scenario.Faults, "disk errors")) ||
-			problem.Kind == verify.ProblemLog && c.hasFlippedBits ||
+			problem.Kind == verify.ProblemLog && c.hasFlippedLogBits ||
 			problem.Kind == verify.ProblemObject && c.damagedObjects[problem.Object]
 		if problem.IsFault() && !isExplained {
 			c.failRun("verify reports: %v", problem)

@@ -16,9 +16,14 @@ import (
 	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
 )
 
-// mergeWithoutWitness replaces the second node's replicas while it is down, merges the ranges, and waits until it has
-// removed the right one or has reported that it cannot.
+// mergeWithoutWitness is tryMergeWithoutWitness, and requires the removal.
 func mergeWithoutWitness(c *nodetest.Cluster, isRolledBack bool, beforeReturn func()) {
+	c.WaitUntil("the witness has removed the right range", tryMergeWithoutWitness(c, isRolledBack, beforeReturn))
+}
+
+// tryMergeWithoutWitness replaces the second node's replicas while it is down, merges the ranges, and starts it again.
+// The result reports whether it has removed the right one.
+func tryMergeWithoutWitness(c *nodetest.Cluster, isRolledBack bool, beforeReturn func()) (isRemoved func() bool) {
 	restored, witness, lagging := c.Nodes[0], c.Nodes[1], c.Nodes[2]
 	c.SplitAt("m")
 	c.PutValue("stale", "z")
@@ -48,10 +53,10 @@ func mergeWithoutWitness(c *nodetest.Cluster, isRolledBack bool, beforeReturn fu
 	c.StartNode(witness)
 	c.Bucket.SetFaults(objstore.Faults{})
 	c.Sleep(20 * time.Second)
-	c.WaitUntil("the witness has removed the right range", func() bool {
+	return func() bool {
 		_, hasData := witness.GetHost().GetReplica(rightID)
-		return !hasData || findProblem(c, "export_blocked").Code != ""
-	})
+		return !hasData
+	}
 }
 
 func TestWitnessExportsLostWritesOfMergedRange(t *testing.T) {
@@ -129,11 +134,12 @@ func TestKnownIssueIncompressibleExportKeepsMergedReplica(t *testing.T) {
 			_, _ = random.Read(value)
 			c.PutValue(string(value), keys[index])
 		}
-		mergeWithoutWitness(c, false, func() {
+		isRemoved := tryMergeWithoutWitness(c, false, func() {
 			if c.KillNode(c.Nodes[0]); isOverwritten {
 				c.PutValue("changed", keys...)
 			}
 		})
+		c.WaitUntil("the range is removed, or its export blocked", func() bool { return isRemoved() || findProblem(c, "export_blocked").Code != "" })
 		return findProblem(c, "export_blocked").Code != ""
 	})
 }
