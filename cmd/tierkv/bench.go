@@ -95,6 +95,8 @@ func addLayoutFlags(command *cobra.Command) func() (bench.LayoutOptions, error) 
 	var layoutOptions bench.LayoutOptions
 	assignments := addSetFlag(command)
 	command.Flags().StringVar(&layoutOptions.ParentDirectory, "data-dir", "", "parent `directory` of the cluster's temporary one (default $TMPDIR)")
+	command.Flags().StringVar(&layoutOptions.BucketParentDirectory, "bucket-dir", "",
+		"parent `directory` of s3sim's temporary one, to keep the bucket off the nodes' disk (default: beside the nodes)")
 	command.Flags().StringVar(&layoutOptions.CPUProfilePath, "cpu-profile", "", "write the first node's CPU profile of the window to this `file`")
 	command.Flags().StringArrayVar(&layoutOptions.NodeArguments, "node-flag", nil, "`--flag=value` to add to each node's command; may be repeated")
 	command.Flags().BoolVar(&layoutOptions.HasTLS, "tls", false, "use TLS and authentication on all connections of the nodes and the load generator")

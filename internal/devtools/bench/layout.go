@@ -54,6 +54,8 @@ type LayoutOptions struct {
 	BasePort int
 	// ParentDirectory receives the cluster's temporary directory. Empty means the system's default.
 	ParentDirectory string
+	// BucketParentDirectory, if set, receives the temporary directory of s3sim.
+	BucketParentDirectory string
 	// Settings are applied after the layout's own.
 	Settings []settings.Assignment
 	// NodeArguments are appended to each `tierkv node` command.
@@ -117,6 +119,7 @@ func (o LayoutOptions) newClusterOptions(chosen layout) (clusterOptions devclust
 		Settings:      append(layoutSettings, o.Settings...),
 		NodeArguments: append([]string{"--memory-limit", "4GiB"}, o.NodeArguments...),
 	}
+	clusterOptions.ObjectStoreDirectory = o.BucketParentDirectory
 	if o.CompressesLoopback {
 		transport.EnableLoopbackCompression()
 		clusterOptions.NodeArguments = append(clusterOptions.NodeArguments, "--compress-loopback")

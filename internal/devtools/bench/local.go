@@ -34,7 +34,7 @@ func runOnTemporaryCluster(
 }
 
 // useTemporaryCluster starts a cluster in a new directory under parentDirectory, calls use, and removes both.
-// A process that exits by itself fails the run.
+// An ObjectStoreDirectory is likewise the parent of a temporary one. A process that exits by itself fails the run.
 func useTemporaryCluster(
 	ctx context.Context, parentDirectory string, clusterOptions devcluster.Options, options Options,
 	use func(context.Context, *devcluster.Cluster) error,
@@ -43,6 +43,12 @@ func useTemporaryCluster(
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(clusterOptions.DataDirectory)) }()
+	if clusterOptions.ObjectStoreDirectory != "" {
+		if clusterOptions.ObjectStoreDirectory, err = os.MkdirTemp(clusterOptions.ObjectStoreDirectory, "tierkv-bucket-"); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, os.RemoveAll(clusterOptions.ObjectStoreDirectory)) }()
+	}
 
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)

@@ -167,14 +167,14 @@ func (c *Cluster) assignPorts() (err error) {
 	return err
 }
 
-// newProcess returns a process that keeps its data and its log under the given name.
-func (c *Cluster) newProcess(name, cpuList string, arguments ...string) *Process {
-	dataDirectory := filepath.Join(c.options.DataDirectory, name)
+// newProcess returns a process that keeps its data under the given name in parentDirectory, and its log in the cluster's directory.
+func (c *Cluster) newProcess(parentDirectory, name, cpuList string, arguments ...string) *Process {
+	dataDirectory, logPath := filepath.Join(parentDirectory, name), filepath.Join(c.options.DataDirectory, name+".log")
 	command := append(append([]string{c.options.Program}, arguments...), "--data-dir", dataDirectory)
 	if cpuList != "" {
 		command = append([]string{"taskset", "--cpu-list", cpuList}, command...)
 	}
-	return &Process{Name: name, Command: command, DataDirectory: dataDirectory, LogPath: dataDirectory + ".log", onExit: c.reportExit}
+	return &Process{Name: name, Command: command, DataDirectory: dataDirectory, LogPath: logPath, onExit: c.reportExit}
 }
 
 func (c *Cluster) reportExit(err error) {
@@ -186,7 +186,8 @@ func (c *Cluster) reportExit(err error) {
 }
 
 func (c *Cluster) startObjectStore(ctx context.Context) error {
-	c.ObjectStore = c.newProcess("s3sim", c.options.ObjectStoreCPUs, "s3sim", "serve", "--address", c.ports.getObjectStoreAddress())
+	parentDirectory := cmp.Or(c.options.ObjectStoreDirectory, c.options.DataDirectory)
+	c.ObjectStore = c.newProcess(parentDirectory, "s3sim", c.options.ObjectStoreCPUs, "s3sim", "serve", "--address", c.ports.getObjectStoreAddress())
 	if err := c.ObjectStore.Start(); err != nil {
 		return err
 	}
@@ -234,7 +235,7 @@ func (c *Cluster) startNextNode(extraArguments ...string) (*Node, error) {
 	if nodeIndex < len(c.options.NodeCPUs) {
 		cpuList = c.options.NodeCPUs[nodeIndex]
 	}
-	node.Process = c.newProcess(getNodeName(nodeIndex), cpuList, append(arguments, extraArguments...)...)
+	node.Process = c.newProcess(c.options.DataDirectory, getNodeName(nodeIndex), cpuList, append(arguments, extraArguments...)...)
 	c.Nodes = append(c.Nodes, node)
 	return node, node.Start()
 }

@@ -18,6 +18,8 @@ type Options struct {
 	ClusterVersion int
 	// DataDirectory holds one directory and one log for each process. An existing cluster in it is reopened.
 	DataDirectory string
+	// ObjectStoreDirectory, if set, holds the objects of s3sim instead of DataDirectory.
+	ObjectStoreDirectory string
 	// KeepsMachineRecords is for a DataDirectory that is not temporary. Without it, Close counts as a reboot of all machines.
 	KeepsMachineRecords bool
 	// NodeCount is the least number of nodes: a reopened cluster starts all that it has.
