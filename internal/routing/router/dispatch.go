@@ -255,6 +255,9 @@ func (r *Router) handleResponse(operation *Operation, source *connection, now ti
 		r.retryLater(operation, now)
 		return
 	}
+	if attempts.group != nil && (response.Status <= kv.StatusConditionFailed || response.NeedsBucket()) {
+		r.releaseRetryGroup(operation, now)
+	}
 	switch response.Status {
 	case kv.StatusWrongRange, kv.StatusNotLeader:
 		r.handleRedirect(operation, now)
@@ -283,11 +286,12 @@ func (r *Router) handleResponse(operation *Operation, source *connection, now ti
 		r.handleExpiredStamp(operation, now)
 	case kv.StatusDiskLimit:
 		attempts.refusedBy = nil
-		if attempts.diskLimitTime.IsZero() {
-			attempts.diskLimitTime = now
+		if attempts.diskLimitWait == 0 {
+			attempts.firstFailureTime = cmp.Or(attempts.firstFailureTime, now)
+			attempts.diskLimitWait = now.Sub(attempts.firstFailureTime) + diskLimitTimeout
 		}
-		isOverdue := !attempts.isAmbiguous && !attempts.firstFailureTime.IsZero() && now.Sub(attempts.firstFailureTime) >= maxDiskLimitDelay
-		if now.Sub(attempts.diskLimitTime) < diskLimitTimeout && !isOverdue {
+		isOverdue := !attempts.isAmbiguous && now.Sub(attempts.firstFailureTime) >= maxDiskLimitDelay
+		if now.Before(attempts.getDiskLimitEndTime()) && !isOverdue {
 			r.retryLater(operation, now)
 		} else {
 			operation.complete()
@@ -373,11 +377,7 @@ func (r *Router) retryLater(operation *Operation, now time.Time) {
 		attempts.firstFailureTime = now
 	}
 	attempts.redirectCount = 0
-	dueTime := now.Add(min(max(now.Sub(attempts.firstFailureTime)/backoffDivisor, minBackoff), maxBackoff))
-	if !operation.Deadline.IsZero() && operation.Deadline.Before(dueTime) {
-		dueTime = operation.Deadline
-	}
-	switch isFirst, isAccepted := r.retries.pushRetry(operation, dueTime); {
+	switch isFirst, isAccepted := r.retries.pushRetry(operation, now); {
 	case !isAccepted:
 		operation.abandon(errClosed.Error())
 	case isFirst:

@@ -64,15 +64,3 @@ func TestKnownIssueConditionalWritesBypassThrottle(t *testing.T) {
 		return refusalCount > 5*putCount
 	})
 }
-
-func TestKnownIssueRefusalsForSpaceDoNotThrottle(t *testing.T) {
-	const putCount = 5000
-	testcheck.ExpectTriggeredFailure(t, "a full node gets each write many times", func(isFull bool) bool {
-		refusal := &kv.OverloadedResponse
-		if isFull {
-			refusal = &kv.Response{Status: kv.StatusRetry, Message: "uploads must free disk space first"}
-		}
-		_, refusalCount := runBurst(t, putCount, kv.ConditionNone, refusal)
-		return refusalCount > 5*putCount
-	})
-}

@@ -54,14 +54,20 @@ type attemptState struct {
 	refusedBy        *connection   // of the previous attempt, if that node is not worth asking next
 	refusal          *string       // the message of the last StatusRetry that had one
 	lateOutcome      *lateOutcome  // nil until an attempt of a put or delete is abandoned on an open stream
+	group            *retryGroup   // in which the operation has waited last, or nil
 	firstFailureTime time.Time
-	diskLimitTime    time.Time // of the first refusal for the disk limit
+	// diskLimitWait is the time from firstFailureTime until a refusal for the disk limit is final, or zero before the first one.
+	diskLimitWait time.Duration
 	// answerTime is how long before its deadline the operation must leave the queue for an overloaded node, or zero.
 	answerTime time.Duration
 }
 
+func (a *attemptState) getDiskLimitEndTime() time.Time {
+	return a.firstFailureTime.Add(a.diskLimitWait)
+}
+
 // hasPriority reports whether the operation passes a connection's queue: its deduplication window would end in a long one, or it has waited there already.
-func (a *attemptState) hasPriority() bool { return a.isAmbiguous || a.wasShed }
+func (a *attemptState) hasPriority() bool { return a.isAmbiguous || a.wasShed || a.group != nil }
 
 // Completer receives finished operations.
 type Completer interface {
@@ -105,7 +111,7 @@ func (o *Operation) complete() {
 		!o.adoptLateOutcome() {
 		o.Response.Status = kv.StatusUnknown
 	}
-	o.attempts.refusedBy = nil
+	o.attempts.refusedBy, o.attempts.group = nil, nil
 	o.Completer.CompleteOperation(o)
 }
 
