@@ -27,10 +27,13 @@ type feedOutput struct {
 	isPipe         bool
 }
 
-// openFeedOutput takes the stream and a writer to it.
-func openFeedOutput(stream, writer io.Writer) *feedOutput {
-	o := &feedOutput{writer: writer}
-	o.pipeDescriptor, o.isPipe = findPipe(stream)
+// openFeedOutput returns an output whose blocked writes end soon after ctx.
+func openFeedOutput(ctx context.Context, stream io.Writer) *feedOutput {
+	o, writer := &feedOutput{}, stream
+	if o.pipeDescriptor, o.isPipe = findPipe(stream); o.isPipe {
+		writer = batchPipeWriter{stream}
+	}
+	o.writer = &interruptibleWriter{ctx: ctx, writer: writer}
 	if file, isFile := stream.(*os.File); isFile {
 		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
 			o.file = file

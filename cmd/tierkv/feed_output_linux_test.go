@@ -28,7 +28,7 @@ func TestFeedOutputNeverContinuesPartialLine(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			output := openFeedOutput(file, file)
+			output := openFeedOutput(t.Context(), file)
 			if _, err = file.WriteString(test.content); err == nil {
 				err = output.writeLines([]byte(line))
 			}
@@ -48,7 +48,7 @@ func TestFeedOutputWritesUnderItsCallersLocks(t *testing.T) {
 	}
 	defer file.Close()
 	lockErr := errors.Join(unix.Flock(int(file.Fd()), unix.LOCK_EX), unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}))
-	output := openFeedOutput(file, file)
+	output := openFeedOutput(t.Context(), file)
 	defer output.close()
 	err = errors.Join(lockErr, output.writeLines([]byte("1\n")), output.writeLines([]byte("2\n")))
 	if actual, _ := os.ReadFile(file.Name()); err != nil || string(actual) != "1\n2\n" {

@@ -93,7 +93,7 @@ The exit code is 1 if changes after the cursor no longer exist.`,
 			read.options.Consumer = name
 		}
 		return flags.runWithRouter(command, func(current invocation) error {
-			read.output = openFeedOutput(command.OutOrStdout(), current.output)
+			read.output = openFeedOutput(current.streamContext, command.OutOrStdout())
 			defer read.output.close()
 			if err := read.printChanges(command.Context(), current); errors.Is(err, feedapi.ErrGap) {
 				return newCheckError("feed read: %w", err)

@@ -21,6 +21,8 @@ const (
 	flushDelay = 50 * time.Millisecond
 	// pipePollInterval applies to the changes of a pipe's length that poll does not report.
 	pipePollInterval = time.Millisecond
+	// atomicPipeWriteSize is PIPE_BUF of Linux: a pipe takes a write of this size entirely or not at all.
+	atomicPipeWriteSize = 4096
 )
 
 var errPipeClosed = errors.New("the reader of the output has ended before it took all changes")
@@ -65,6 +67,23 @@ func waitUntilEmpty(ctx context.Context, descriptor int) error {
 			return fmt.Errorf("%w: %w", errBlocked, ctx.Err())
 		}
 	}
+}
+
+// batchPipeWriter leaves a pipe with a truncated line if the process dies inside a Write of whole lines. The reader can
+// thus tell that from the end of an atomic write.
+type batchPipeWriter struct{ pipe io.Writer }
+
+func (w batchPipeWriter) Write(lines []byte) (count int, err error) {
+	for count < len(lines) && err == nil {
+		end := min(count+atomicPipeWriteSize, len(lines))
+		for end < len(lines) && end > count+1 && (lines[end-1] == '\n' || lines[end] == '\n') {
+			end--
+		}
+		var writtenCount int
+		writtenCount, err = w.pipe.Write(lines[count:end])
+		count += writtenCount
+	}
+	return count, err
 }
 
 // flushFunc processes the complete lines that were read. Unless isBatchEnd is set, it may keep those that the next can continue.

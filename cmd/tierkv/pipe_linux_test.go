@@ -26,7 +26,7 @@ func startPipedBatchWrite(t *testing.T) *feedOutput {
 		runCommandLine(t.Context(), []string{"batch", "write"}, reader, io.Discard, io.Discard)
 	}()
 	t.Cleanup(func() { _ = writer.Close(); <-finished })
-	return openFeedOutput(writer, writer)
+	return openFeedOutput(t.Context(), writer)
 }
 
 func deliverLines(t *testing.T, output *feedOutput, lines string) error {
@@ -89,7 +89,7 @@ func TestOnlyWaitingFeedReadEndsAtomicWrite(t *testing.T) {
 		return !isBatchEnd, nil
 	}
 	go func() { _, _ = io.Copy(io.Discard, newFlushingReader(t.Context(), reader, keepLines)) }()
-	output := openFeedOutput(writer, writer)
+	output := openFeedOutput(t.Context(), writer)
 	if err := output.writeLines([]byte(`{"key":"m/1/a","value":"1","sequence":1}` + "\n")); err != nil {
 		t.Fatal(err)
 	}

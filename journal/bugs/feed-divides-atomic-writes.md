@@ -18,8 +18,8 @@ A former rule stops counting once the consumer is complete until 10 minutes afte
 - A piece can cover two former ranges, so that proof was false, and 77 of 100 writes were divided.
 - A read that did not follow never ended under load, since it had no fixed target. Each key now keeps its first.
 
-**Limits.** Only the first case is fixed before cluster version 5, and programs that were built with 0.4 keep both. A consumer whose clock is over 10 minutes ahead can pass a former rule early. If a former group's large backlog was split into many ranges before its upload, a batch has a segment of each, which can exceed 6 MiB; one that reaches 48 MiB without a safe end is sent as it is.
+**Limits.** Only the first case is fixed before cluster version 5, and programs that were built with 0.4 keep both. A consumer whose clock is over 10 minutes ahead can pass a former rule early. If a former group's large backlog was split into many ranges before its upload, a batch has a segment of each, which can exceed 6 MiB; one that reaches 48 MiB without a safe end is a gap. At first it was sent as it was, which could divide a write; reading on would exceed the size of a response.
 
-**Test.** `divided_group_test.go` and `TestCutsDivideNoWrite` in internal/operations/changefeed.
+**Test.** `divided_group_test.go`, `TestOversizedGroupWithoutSafeCutIsAGap` and `TestCutsDivideNoWrite` in internal/operations/changefeed.
 
 **Cost.** While a consumer reads writes that span several ranges, their group needs all of those ranges. Other keys are unaffected.

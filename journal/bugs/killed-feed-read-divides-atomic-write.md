@@ -1,4 +1,4 @@
-# A killed `feed read` divides an atomic write (open)
+# A killed `feed read` divides an atomic write
 
 **Found by** a model-run test.
 
@@ -6,8 +6,10 @@
 
 **Cause.** The end of the input ends the last atomic write.
 
-**No fix yet.** Requiring the lock of `feed read` was rejected: `cat FILE |` and a filter between the commands end in the same way, and their last write would be refused. A fix needs write boundaries in the output.
+**Fix.** `feed read` writes to a pipe in pieces of at most `PIPE_BUF`, which the pipe takes entirely or not at all. Only the last piece of a batch ends with a whole line. A kill inside a batch thus always leaves a truncated line, and `batch write --atomic` refuses the write next to it.
 
-**Test.** `TestKnownIssueKilledFeedReadDividesAtomicWrite`.
+**Rejected.** Requiring the lock of `feed read`, or a mark on each line that another may continue: `cat FILE |` or a filter between the commands can end in the same way, and the last write would be refused. A mark would also stop `batch write` of 0.4.
 
-**Cost.** The target has part of one write until the next run, since the cursor has not passed it.
+**Test.** `TestKilledFeedReadDividesNoAtomicWrite`, which kills the real command. The earlier known-issue test only imitated its output.
+
+**Cost.** A system call for each 4 KiB. A filter that drops the truncated line, or a file that is cut at the end of a line, still hides the kill; the next run repeats the whole write.

@@ -1,12 +1,14 @@
 package changefeed
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/curlew-grid/tierkv/internal/base/feedmeta"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/tiering/changelog"
 )
 
 // generateWrites returns the writes of one generation of a range with a key for each piece, which splits at random.
@@ -80,5 +82,19 @@ func TestCutsDivideNoWrite(t *testing.T) {
 	}
 	if cutCount < 25_000 {
 		t.Errorf("%d of 50000 cases have a cut, expected at least half", cutCount)
+	}
+}
+
+func TestOversizedGroupWithoutSafeCutIsAGap(t *testing.T) {
+	start := feedmeta.NewSequence(1, 0)
+	// The page of a ends at 2, and the write to b and c may continue from 2 to 3.
+	newRange := func(key string, end feedmeta.Sequence, changeSequence feedmeta.Sequence) *groupRange {
+		changes := []feedmeta.Change{{Kind: feedmeta.KindPut, Key: []byte(key), Sequence: start + changeSequence}}
+		positions := feedmeta.Positions{{Span: keyspace.NewPrefixSpan(keyspace.Key(key)), Sequence: start + end}}
+		return &groupRange{end: positions, lastSequence: start + 9, changes: changes, openChanges: changes, size: maxHeldBytes / 2}
+	}
+	reader := &groupReader{maxDistance: 1, ranges: []*groupRange{newRange("a", 2, 1), newRange("b", 4, 2), newRange("c", 4, 3)}}
+	if cut, err := reader.readUntilCut(); !errors.As(err, new(*changelog.GapError)) {
+		t.Errorf("the cut is %+v and the error is %v, expected a gap", cut, err)
 	}
 }

@@ -3,6 +3,7 @@ package changefeed
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -112,8 +113,11 @@ func (r *groupReader) readUntilCut() (groupCut, error) {
 				closedSize += read.size
 			}
 		}
-		if cut.limit == feedmeta.MaxSequence || isSafe && (cut.limit > fullPageStart || closedSize >= pageBytes) || heldSize > maxHeldBytes {
+		if cut.limit == feedmeta.MaxSequence || isSafe && (cut.limit > fullPageStart || closedSize >= pageBytes || heldSize > maxHeldBytes) {
 			return cut, nil
+		} else if heldSize > maxHeldBytes {
+			return cut, &changelog.GapError{Reason: fmt.Sprintf("the changes of a former key group, from key %.200q on, have no certain end of an atomic write within %d bytes",
+				r.ranges[0].end.GetSpan().Start, maxHeldBytes)}
 		}
 		// A range that is ahead of the lowest limit only holds memory until the cut has reached it.
 		round := slices.DeleteFunc(slices.Clone(r.ranges), func(read *groupRange) bool { return read.isCaughtUp() || read.size > 0 && read.getLowest() > cut.limit })
