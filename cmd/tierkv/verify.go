@@ -22,8 +22,11 @@ The exit code is 1 if anything was wrong, even if it has been repaired, and 3 if
 		Args: cobra.NoArgs,
 	}
 	flags, bounds := addClientFlags(command, noTimeout), addSpanFlags(command)
+	var options verify.Options
+	command.Flags().BoolVar(&options.AcceptsUnverifiedCopies, "accept-unverified-copies", false,
+		"rebuild a damaged object even from hot copies of release 0.4, which may lack writes; prefer restoring the object")
 	bounds.setRunFunction(command, flags, func(current invocation, span keyspace.Span) error {
-		report, checkErr := verify.CheckSpan(current.router, span, current.deadline)
+		report, checkErr := verify.CheckSpanWithOptions(current.router, span, options, current.deadline)
 		if err := printVerifyReport(current, report, checkErr == nil); err != nil {
 			return err
 		}

@@ -35,8 +35,8 @@ type rebuildRequest struct {
 	UnverifiedHash uint64 `cbor:"3,keyasint,omitempty"`
 	// Snapshot, if set, holds Reference. It requires cluster version 5.
 	Snapshot *snapshotPart `cbor:"4,keyasint,omitempty"`
-	// ComparesHashes is set unless the leader runs release 0.4, which never sets UnverifiedHash.
-	ComparesHashes bool `cbor:"5,keyasint,omitempty"`
+	// acceptsUnverifiedCopies stays on the leader.
+	acceptsUnverifiedCopies bool
 }
 
 // rebuilder packs the tables that it rebuilds, since thousands of ranges can share one lost object.
@@ -162,11 +162,6 @@ func (r *rebuilder) writeReplacement(packer *packer, view nodeapi.View, request 
 		view = view.IncludeUnverified()
 		if hash, err := r.hashReplacement(view, request.Reference); err != nil || hash != request.UnverifiedHash {
 			return nil, cmp.Or(err, errors.New("the unverified hot copies have changed"))
-		}
-	} else if !request.ComparesHashes && view.UnverifiedGenerations.CountSpans() > 0 && !view.DiffersFromBucket && showsWholeTable(view.State, request.Reference) {
-		view = view.IncludeUnverified()
-		if err := r.checkEntryCount(view, request.Reference, packer.pacer); err != nil {
-			return nil, err
 		}
 	}
 	return r.readReplacement(view, request.Reference, func(edit *rangestate.CommitCompaction, source runSource) error {

@@ -76,6 +76,16 @@ func FindCurrentReferences(services *nodeapi.Services, state *rangestate.State, 
 // RepairReference replaces a damaged reference of a range that this node leads, from the hot tables of any replica that still has its data.
 // An error with kv.StatusRetry means that the range changed meanwhile, not that the data is lost.
 func RepairReference(services *nodeapi.Services, state *rangestate.State, reference manifest.Reference) error {
+	return repairReference(services, state, rebuildRequest{RangeID: state.Descriptor.ID, Reference: reference})
+}
+
+// RepairFromAnyCopy is RepairReference for an operator who accepts that hot tables from release 0.4 may lack writes.
+func RepairFromAnyCopy(services *nodeapi.Services, state *rangestate.State, reference manifest.Reference) error {
+	return repairReference(services, state, rebuildRequest{RangeID: state.Descriptor.ID, Reference: reference, acceptsUnverifiedCopies: true})
+}
+
+func repairReference(services *nodeapi.Services, state *rangestate.State, request rebuildRequest) error {
+	reference := request.Reference
 	// A snapshot comes first, since the range's own reference proves that no range deletion has followed the snapshot.
 	snapshots := slices.DeleteFunc(slices.Clone(services.Host.GetSystemState().Snapshots.Published), func(snapshot snapshotmeta.Descriptor) bool {
 		return snapshot.GCEpoch < reference.Table.Object.GCEpoch || !reference.HasExactGenerations
@@ -83,7 +93,7 @@ func RepairReference(services *nodeapi.Services, state *rangestate.State, refere
 	if err := RepairSnapshots(services, reference, snapshots...); err != nil {
 		services.Logger.Warn("a damaged table was not rebuilt for a snapshot", "error", err)
 	}
-	edit, rebuildErr := requestRebuild(services, state, rebuildRequest{RangeID: state.Descriptor.ID, Reference: reference})
+	edit, rebuildErr := requestRebuild(services, state, request)
 	if rebuildErr == nil {
 		_, err := services.CommitCommand(state.Descriptor.ID, &rangestate.Command{CommitCompaction: edit})
 		return err
@@ -96,10 +106,9 @@ func RepairReference(services *nodeapi.Services, state *rangestate.State, refere
 	return rebuildErr
 }
 
-// requestRebuild asks the live replicas in turn. Unverified hot tables count only if no replica has verified ones, and
-// if no replica is down and all that have them agree. One copy suffices only if the table's entry count confirms it.
+// requestRebuild asks the live replicas in turn. All unverified hot tables may have the same gap, so they count only if
+// the request accepts them, no replica has verified ones or is down, and all that have them agree.
 func requestRebuild(services *nodeapi.Services, state *rangestate.State, request rebuildRequest) (*rangestate.CommitCompaction, error) {
-	request.ComparesHashes = true
 	var failures []error
 	var hashes []uint64
 	var unverifiedNode keyspace.NodeID
@@ -123,13 +132,10 @@ func requestRebuild(services *nodeapi.Services, state *rangestate.State, request
 			hashes, unverifiedNode = append(hashes, hash), nodeID
 		}
 	}
-	memberCount := len(state.Descriptor.Replicas)
-	minCopyCount := min(2, memberCount)
-	if showsWholeTable(state, request.Reference) {
-		minCopyCount = 1
-	}
-	if len(nodeIDs) < memberCount || len(hashes) < minCopyCount || slices.Min(hashes) != slices.Max(hashes) {
+	if len(nodeIDs) < len(state.Descriptor.Replicas) || len(hashes) == 0 || slices.Min(hashes) != slices.Max(hashes) {
 		return nil, errors.Join(failures...)
+	} else if !request.acceptsUnverifiedCopies {
+		return nil, errors.New("its only hot copies are from release 0.4 and may lack writes; restore the object, or use them with `tierkv verify --accept-unverified-copies`")
 	}
 	request.UnverifiedHash = hashes[0]
 	return router.CallNode(services.Router, rebuildReference, unverifiedNode, request, getDeadline())

@@ -14,14 +14,14 @@
 - Evicting all uploaded tables at the upgrade. That drops the last copies of any lost object, and leaves every node cold for `hot_retention`.
 - Dropping tables that differ. If 0.4 rebuilt the object from a gap, they are the right ones.
 
-A damaged object cannot be compared, and the first version of this fix therefore hid its last copies for ever. It is now rebuilt from unverified tables if no replica is down, all that have them agree, and a whole table's entry count matches. A clipped table needs two copies, and a leader of 0.4 gets only a whole one.
+A damaged object cannot be compared, and the first version of this fix therefore hid its last copies for ever. `verify --accept-unverified-copies` now rebuilds it from unverified tables if no replica is down, all that have them agree, and a whole table's entry count matches.
 
 **What an independent check found.** The comparison excused a missing key if any part of its cold table was evicted, so a split exposed the gap. It now decides by key, and what it cannot compare counts as evicted. Replicas that had all found a difference still rebuilt the object, so that result is now stored and passed on. An upgrade in a bucket outage went on until no replica could serve hot keys, so such a replica now avoids the leadership, and `node wait-ready` waits for its comparison.
-Requiring two copies of every table left a last copy unusable, which 0.4 would have used.
-If every copy has one gap, and its table is lost before any comparison, only a missing key of a whole table shows the gap. No other evidence exists, and refusing every such rebuild would lose the tables of clusters without a gap. The runbook therefore begins with `verify` (`TestKnownIssueGapOfAllReplicasEntersRebuiltTable`).
+
+**Why that rebuild is not automatic.** The second version made it so, and required two copies of a clipped table. That left a last copy unusable, and still answered wrongly: if every copy has one gap, and its table is lost before any comparison, only a missing key of a whole table shows the gap. Such a cluster is identical to one without a gap, so no automatic rule can serve one and refuse the other. Reads now fail, the copies stay, and the operator, who may have the object in a backup, decides. That costs an operator's step where 0.4 repaired by itself, for objects that are damaged during this one upgrade.
 
 **Simulator.** It checks each hot list before and after every change, from its own decoding of the tables, and a directed fault shuffles the steps above. A backfill now also follows a checkpoint, since its tables could reflect range deletions that the stored state lacked.
 
-**Tests.** `TestIncrementIncludesBackfilledTables`, `TestGapOfEarlierReleaseGivesNoWrongAnswer`, `TestHotCopiesOfEarlierReleaseServeAfterTheirComparison`, `TestGapInPartlyEvictedTableIsNotExposedBySplit`, `TestLostObjectIsRebuiltFromLastUnverifiedCopy`, `TestLostObjectIsNotRebuiltFromGapOfAllReplicas`, `TestLostObjectIsRebuiltFromUnverifiedCopiesOnlyIfTheyAgree`, and the planted bug "an increment omits backfilled tables".
+**Tests.** `TestIncrementIncludesBackfilledTables`, `TestGapOfEarlierReleaseGivesNoWrongAnswer`, `TestHotCopiesOfEarlierReleaseServeAfterTheirComparison`, `TestGapInPartlyEvictedTableIsNotExposedBySplit`, `TestLostObjectIsRebuiltFromLastUnverifiedCopy`, `TestUnverifiedCopiesAreNotUsedAutomatically`, `TestLostObjectIsNotRebuiltFromGapOfAllReplicas`, `TestLostObjectIsRebuiltFromUnverifiedCopiesOnlyIfTheyAgree`, and the planted bug "an increment omits backfilled tables".
 
 **Cost.** After its upgrade, and after each snapshot from a node of 0.4, a replica reads once the cold tables that share generations with its hot ones. A rolling upgrade waits for that, and so for the bucket. After a stop of all nodes, reads of uploaded data need the bucket until then.

@@ -16,7 +16,13 @@ import (
 
 const walkConcurrency = 64
 
-var checkRange = kv.Method[kv.Empty, rangeReport]{Name: "verify.check_range", IsReadOnly: true}
+var checkRange = kv.Method[Options, rangeReport]{Name: "verify.check_range", IsReadOnly: true}
+
+// Options configures CheckSpanWithOptions.
+type Options struct {
+	// AcceptsUnverifiedCopies lets a damaged object be rebuilt from hot tables of release 0.4, which may lack writes.
+	AcceptsUnverifiedCopies bool `cbor:"1,keyasint,omitempty"`
+}
 
 // ProblemKind classifies a Problem.
 type ProblemKind string
@@ -85,10 +91,15 @@ type Report struct {
 // CheckSpan verifies the ranges that overlap span, and the system range and the nodes' logs if span starts at or before the first user key.
 // After an error the report holds what was found so far. A zero deadline never passes.
 func CheckSpan(r *router.Router, span keyspace.Span, deadline time.Time) (Report, error) {
+	return CheckSpanWithOptions(r, span, Options{}, deadline)
+}
+
+// CheckSpanWithOptions is CheckSpan with other than the default options.
+func CheckSpanWithOptions(r *router.Router, span keyspace.Span, request Options, deadline time.Time) (Report, error) {
 	var report Report
 	isCounted := map[keyspace.RangeID]bool{}
 	options := rangewalk.Options{Span: span, Concurrency: walkConcurrency, Deadline: deadline}
-	err := rangewalk.CallAll(r, checkRange, kv.Empty{}, options, func(checked rangeReport) {
+	err := rangewalk.CallAll(r, checkRange, request, options, func(checked rangeReport) {
 		report.Problems = append(report.Problems, checked.Problems...)
 		if !isCounted[checked.RangeID] {
 			isCounted[checked.RangeID] = true
@@ -99,7 +110,7 @@ func CheckSpan(r *router.Router, span keyspace.Span, deadline time.Time) (Report
 	})
 	if err == nil && span.Start <= keyspace.MinKey {
 		var checked rangeReport
-		checked, err = router.CallRange(r, checkRange, keyspace.SystemKey, kv.Empty{}, deadline)
+		checked, err = router.CallRange(r, checkRange, keyspace.SystemKey, request, deadline)
 		report.Problems = append(report.Problems, checked.Problems...)
 	}
 	if err == nil && span.Start <= keyspace.MinKey {

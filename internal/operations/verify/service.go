@@ -167,7 +167,7 @@ func (s *service) fetchDigest(nodeID keyspace.NodeID, id rangestate.DigestID) (d
 	}
 }
 
-func (s *service) serveCheckRange(target nodeapi.RangeTarget, _ kv.Empty) (report rangeReport, err error) {
+func (s *service) serveCheckRange(target nodeapi.RangeTarget, options Options) (report rangeReport, err error) {
 	var state *rangestate.State
 	for range compareAttemptCount {
 		if state, report.Problems, err = s.compareReplicas(target.State.Descriptor.ID); err != nil {
@@ -185,7 +185,7 @@ func (s *service) serveCheckRange(target nodeapi.RangeTarget, _ kv.Empty) (repor
 		if outage := s.lastOutage.Load(); outage != earlierOutage {
 			return outage
 		}
-		problems[index], err = s.checkReference(state, *references[index])
+		problems[index], err = s.checkReference(state, *references[index], options)
 		return err
 	})
 	report.Problems = append(report.Problems, slices.Concat(problems...)...)
@@ -248,7 +248,7 @@ func (s *service) checkLastByte(reference manifest.Reference) error {
 }
 
 // checkReference returns an error if the bucket is unavailable or the range must be checked again.
-func (s *service) checkReference(state *rangestate.State, reference manifest.Reference) (problems []Problem, err error) {
+func (s *service) checkReference(state *rangestate.State, reference manifest.Reference, options Options) (problems []Problem, err error) {
 	s.Admission.AwaitAllowance(admission.Maintenance, admission.EstimateTransfers(1, reference.Bytes))
 	checkErr := tiering.CheckReference(s.Services, reference, objectTimeout)
 	if checkErr == nil {
@@ -263,10 +263,14 @@ func (s *service) checkReference(state *rangestate.State, reference manifest.Ref
 		s.lastOutage.Store(outage)
 		return nil, outage
 	}
+	repairReference := tiering.RepairReference
+	if options.AcceptsUnverifiedCopies {
+		repairReference = tiering.RepairFromAnyCopy
+	}
 	remaining, err := tiering.FindCurrentReferences(s.Services, state, reference)
 	for _, current := range remaining {
 		problem := Problem{Kind: ProblemObject, Span: current.Span, Object: damage.ObjectName, Detail: damage.Cause.Error(), IsRepaired: true}
-		if repairErr := tiering.RepairReference(s.Services, state, current); kv.GetStatus(repairErr) == kv.StatusRetry {
+		if repairErr := repairReference(s.Services, state, current); kv.GetStatus(repairErr) == kv.StatusRetry {
 			return nil, repairErr
 		} else if repairErr != nil {
 			problem.Detail, problem.IsRepaired = fmt.Sprintf("%s; not repaired: %v", problem.Detail, repairErr), false

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
+	"github.com/curlew-grid/tierkv/internal/operations/verify"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
 	"github.com/curlew-grid/tierkv/internal/routing/importapi"
@@ -42,6 +44,11 @@ func (c testCluster) requireUnverifiedCount(expected float64) {
 	if c.Sleep(5 * time.Second); c.SumMetric(unverifiedReplicasMetric) != expected {
 		c.t.Fatalf("%v replicas are unverified, expected %v", c.SumMetric(unverifiedReplicasMetric), expected)
 	}
+}
+
+func (c testCluster) acceptUnverifiedCopies() {
+	_, err := verify.CheckSpanWithOptions(c.Router, keyspace.UserSpan, verify.Options{AcceptsUnverifiedCopies: true}, c.GetDeadline())
+	c.RequireNoError(err)
 }
 
 func TestGapOfEarlierReleaseGivesNoWrongAnswer(t *testing.T) {
@@ -119,7 +126,9 @@ func TestLostObjectIsRebuiltFromUnverifiedCopiesOnlyIfTheyAgree(t *testing.T) {
 					c.upgradeNode(member, omitted)
 				}
 				c.requireUnverifiedCount(3)
-				if c.Bucket.SetFaults(objstore.Faults{}); !hasGap {
+				c.Bucket.SetFaults(objstore.Faults{})
+				c.Sleep(time.Minute)
+				if c.acceptUnverifiedCopies(); !hasGap {
 					c.WaitUntil("no replica is unverified", func() bool { return c.SumMetric(unverifiedReplicasMetric) == 0 })
 				}
 				c.Sleep(time.Minute)
@@ -183,7 +192,7 @@ func TestLostObjectIsNotRebuiltFromGapOfAllReplicas(t *testing.T) {
 				}
 				c.Sleep(time.Minute)
 				c.CollectGarbage()
-				if c.GetManifest().Runs[0][0].Table.Object.GetName(c.ReadSystemState().ClusterID) != name {
+				if c.acceptUnverifiedCopies(); c.GetManifest().Runs[0][0].Table.Object.GetName(c.ReadSystemState().ClusterID) != name {
 					t.Error("the table was rebuilt")
 				}
 				c.Bucket.SetObject(name, data)
@@ -195,52 +204,52 @@ func TestLostObjectIsNotRebuiltFromGapOfAllReplicas(t *testing.T) {
 }
 
 func TestLostObjectIsRebuiltFromLastUnverifiedCopy(t *testing.T) {
-	runCluster(t, nodetest.Options{LogLevel: slog.LevelError + 1}, func(c testCluster) {
-		c.uploadGeneration(func() { c.PutValue("new", "c", "e") })
-		upgraded := c.findFollower()
-		c.evictOn(slices.DeleteFunc(slices.Clone(c.Nodes), func(member *nodetest.Member) bool { return member == upgraded })...)
-		c.Bucket.SetObject(c.GetManifest().Runs[0][0].Table.Object.GetName(c.ReadSystemState().ClusterID), nil)
-		c.upgradeNode(upgraded, 0)
-		c.Sleep(time.Minute)
-		c.requireUnverifiedCount(0)
-	})
+	for _, isClipped := range []bool{false, true} {
+		t.Run(fmt.Sprint("clipped ", isClipped), func(t *testing.T) {
+			runCluster(t, nodetest.Options{LogLevel: slog.LevelError + 1}, func(c testCluster) {
+				if c.uploadGeneration(func() { c.PutValue("new", "c", "e") }); isClipped {
+					c.SplitAt("d")
+				}
+				upgraded := c.findFollower()
+				c.evictOn(slices.DeleteFunc(slices.Clone(c.Nodes), func(member *nodetest.Member) bool { return member == upgraded })...)
+				c.Bucket.SetObject(c.GetManifest().Runs[0][0].Table.Object.GetName(c.ReadSystemState().ClusterID), nil)
+				c.upgradeNode(upgraded, 0)
+				c.Sleep(time.Minute)
+				c.requireUnverifiedCount(1)
+				c.acceptUnverifiedCopies()
+				c.Sleep(time.Minute)
+				c.requireUnverifiedCount(0)
+			})
+		})
+	}
 }
 
 // The lost table was the only evidence of the gap, and the entry count of a clipped one proves nothing.
-func TestKnownIssueGapOfAllReplicasEntersRebuiltTable(t *testing.T) {
-	nodetest.RunKnownIssue(t, nodetest.Options{LogLevel: slog.LevelError + 1}, "the key has its old value", func(cluster *nodetest.Cluster, hasGap bool) bool {
-		c := testCluster{cluster, t}
+func TestUnverifiedCopiesAreNotUsedAutomatically(t *testing.T) {
+	runCluster(t, nodetest.Options{LogLevel: slog.LevelError + 1}, func(c testCluster) {
 		c.PutValue("old", "c", "e")
 		omitted := c.uploadGeneration(func() { c.PutValue("new", "c", "e") })
-		if c.SplitAt("d"); !hasGap {
-			omitted = 0
-		}
-		c.Bucket.SetObject(c.GetManifest().Runs[0][0].Table.Object.GetName(c.ReadSystemState().ClusterID), nil)
+		c.SplitAt("d")
+		name := c.GetManifest().Runs[0][0].Table.Object.GetName(c.ReadSystemState().ClusterID)
+		data, err := c.Bucket.Get(name, 0, -1, c.GetDeadline())
+		c.RequireNoError(err)
+		c.Bucket.SetObject(name, nil)
 		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
 		for _, member := range c.Nodes {
 			c.upgradeNode(member, omitted)
 		}
 		c.Bucket.SetFaults(objstore.Faults{})
-		c.WaitUntil("no replica is unverified", func() bool { return c.SumMetric(unverifiedReplicasMetric) == 0 })
-		return string(c.GetKey("c").Value) == "old"
-	})
-}
-
-// The entry count of a clipped table cannot confirm an unverified copy, so the rebuild requires two.
-func TestKnownIssueLastUnverifiedCopyOfClippedTableIsUnusable(t *testing.T) {
-	nodetest.RunKnownIssue(t, nodetest.Options{LogLevel: slog.LevelError + 1}, "the lost table is not rebuilt", func(cluster *nodetest.Cluster, isClipped bool) bool {
-		c := testCluster{cluster, t}
-		c.uploadGeneration(func() { c.PutValue("new", "c", "e") })
-		if isClipped {
-			c.SplitAt("d")
-		}
-		upgraded := c.findFollower()
-		c.evictOn(slices.DeleteFunc(slices.Clone(c.Nodes), func(member *nodetest.Member) bool { return member == upgraded })...)
-		lostObject := c.GetManifest().Runs[0][0].Table.Object
-		c.Bucket.SetObject(lostObject.GetName(c.ReadSystemState().ClusterID), nil)
-		c.upgradeNode(upgraded, 0)
 		c.Sleep(time.Minute)
 		c.CollectGarbage()
-		return c.SumMetric(unverifiedReplicasMetric) > 0 && c.GetManifest().Runs[0][0].Table.Object == lostObject
+		if problems := fmt.Sprint(c.FindProblems()); !strings.Contains(problems, "--accept-unverified-copies") {
+			t.Errorf("verify reports %s, expected the name of its flag", problems)
+		}
+		if response := c.GetKey("c"); response.GetError() == nil {
+			t.Errorf("the key has the value %q, expected an error", response.Value)
+		}
+		c.Bucket.SetObject(name, data)
+		c.Sleep(time.Minute)
+		c.EvictAll()
+		c.requireUnverifiedCount(0)
 	})
 }
