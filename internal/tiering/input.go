@@ -1,9 +1,7 @@
 package tiering
 
 import (
-	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -116,72 +114,6 @@ func (s *chunkSource) Release() {
 	s.data = nil
 }
 
-// CheckReference reads from the bucket, and verifies, the metadata of a reference's table and every block in its span. Damage is a *DamageError.
-func CheckReference(services *nodeapi.Services, reference manifest.Reference, timeout time.Duration) error {
-	const chunkBytes = 4 << 20
-	reader := tableReader{services, reference, objstore.PriorityCollection, timeout}
-	info := reference.Table.Info
-	if info.Size <= chunkBytes/4 {
-		_, err := reader.readExtent(0, info.Size, func(data []byte) error { return table.VerifyTable(info, bytes.NewReader(data)) })
-		return err
-	}
-	var metadata table.Metadata
-	_, err := reader.readExtent(info.GetMetadataOffset(), info.MetadataSize, func(data []byte) (err error) {
-		metadata, err = table.ParseMetadata(info, data)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	cursor := metadata.NewCursor(reference.Span, table.Forward)
-	for blocks := cursor.PeekBlocks(0, chunkBytes); len(blocks) > 0; blocks = cursor.PeekBlocks(0, chunkBytes) {
-		data, err := reader.readChunk(blocks)
-		if err != nil {
-			return err
-		}
-		objstore.RecycleBuffer(data)
-		cursor.SkipBlocks(len(blocks))
-	}
-	return cursor.GetError()
-}
-
-// FindDamagedReferences is CheckReference for references to one object. It reads neighbouring small tables with one request.
-func FindDamagedReferences(services *nodeapi.Services, references []manifest.Reference, timeout time.Duration) (damaged []manifest.Reference, _ error) {
-	const objectSize = 16 << 20
-	isIntact := map[manifest.Table]bool{}
-	for remaining := references; ; {
-		extents := planExtents(remaining, objectSize)
-		if len(extents) == 0 {
-			break
-		}
-		for _, e := range extents {
-			name := services.GetObjectName(e.tables[0].Object)
-			data, err := services.Objects.Get(objstore.PriorityCollection, name, e.start, e.end-e.start, services.Scheduler.Now().Add(timeout))
-			if err != nil && !objstore.IsDamage(err) {
-				return nil, err
-			}
-			for _, t := range e.tables {
-				isIntact[t] = int64(len(data)) == e.end-e.start && table.VerifyTable(t.Info, bytes.NewReader(data[t.Offset-e.start:][:t.Info.Size])) == nil
-			}
-			objstore.RecycleBuffer(data)
-		}
-		remaining = slices.DeleteFunc(slices.Clone(remaining), func(r manifest.Reference) bool { _, isRead := isIntact[r.Table]; return isRead })
-	}
-	for _, reference := range references {
-		// A second read tells a corrupt transfer from a corrupt object.
-		if isIntact[reference.Table] {
-			continue
-		}
-		err := CheckReference(services, reference, timeout)
-		if _, isDamage := errors.AsType[*DamageError](err); isDamage {
-			damaged = append(damaged, reference)
-		} else if err != nil {
-			return nil, err
-		}
-	}
-	return damaged, nil
-}
-
 // inputReader reads the inputs of one compaction job. It loads small tables whole, neighbours with one request, and streams the others.
 type inputReader struct {
 	*service
@@ -279,7 +211,7 @@ func (r *inputReader) loadSmallTables(references []manifest.Reference) error {
 		}
 		for _, t := range e.tables {
 			yielder.YieldIfDue()
-			if data := contents[index][t.Offset-e.start:][:t.Info.Size]; table.VerifyTable(t.Info, bytes.NewReader(data)) == nil {
+			if data := contents[index][t.Offset-e.start:][:t.Info.Size]; table.InMemory(data).Verify(t.Info) == nil {
 				r.loaded[t] = data
 			}
 		}
@@ -289,12 +221,11 @@ func (r *inputReader) loadSmallTables(references []manifest.Reference) error {
 
 func (r *inputReader) openReference(reference manifest.Reference, chunkBytes int64) (table.Iterator, error) {
 	if data, isLoaded := r.loaded[reference.Table]; isLoaded {
-		info := reference.Table.Info
-		metadata, err := table.ParseMetadata(info, data[info.GetMetadataOffset():])
+		source := table.InMemory(data)
+		metadata, err := source.ParseMetadata(reference.Table.Info)
 		if err != nil {
 			return nil, err
 		}
-		source := table.NewReadAhead(bytes.NewReader(data), nil)
 		return table.NewIterator(metadata.NewCursor(reference.Span, table.Forward), source), nil
 	}
 	reader := tableReader{r.Services, reference, objstore.PriorityCompaction, r.options.TransferTimeout}

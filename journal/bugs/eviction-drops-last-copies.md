@@ -15,4 +15,4 @@
 
 **Tests.** `TestEvictionKeepsLastCopiesOfDamagedTable` and `TestEvictionByAgeKeepsCopiesOfPartlyEvictedTable`.
 
-**Cost.** Each replica reads its uploaded data from the bucket once, in extents of up to 4 MiB. A lost object that cannot be rebuilt keeps its range's hot tables until disk pressure.
+**Cost.** Each replica read its uploaded data from the bucket once, in extents of up to 4 MiB; under disk pressure they [now share one read](../eviction-checks.md). A lost object that cannot be rebuilt keeps its range's hot tables until disk pressure.

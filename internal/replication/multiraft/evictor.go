@@ -159,7 +159,9 @@ func (m *Manager) evictTables(windows retentionWindows, cause nodeapi.EvictionCa
 		references, window := s.replica.GetHot().Version.GetReferences(), windows.selectWindow(s)
 		if count := countExpired(references, s.replica.GetState(), window); count > 0 {
 			record := replicarecord.NewHot(s.replica.GetHot().Version, s.replica.GetHot().EvictedGenerations)
-			eviction := nodeapi.Eviction{State: s.replica.GetState(), Before: record.EvictedGenerations, References: references[len(references)-count:]}
+			eviction := nodeapi.Eviction{
+				State: s.replica.GetState(), Leader: s.route.Leader, Before: record.EvictedGenerations, References: references[len(references)-count:],
+			}
 			plans[s] = evictionPlan{eviction.State, window}
 			record.DropOldest(count)
 			eviction.After = record.EvictedGenerations

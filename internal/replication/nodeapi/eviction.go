@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/storage/deletion"
 	"github.com/curlew-grid/tierkv/internal/storage/engine"
@@ -26,6 +27,8 @@ const (
 // Eviction is a replica's plan to drop hot tables.
 type Eviction struct {
 	State *rangestate.State
+	// Leader is zero if the replica knows none.
+	Leader keyspace.NodeID
 	// Before and After are the replica's evicted generations.
 	Before, After deletion.Map
 	// References are the hot tables to drop.

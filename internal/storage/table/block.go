@@ -211,7 +211,10 @@ func VerifyTable(info Info, reader io.ReaderAt) error {
 	if err != nil {
 		return err
 	}
-	source := readAhead{reader: reader}
+	return verifyBlocks(metadata, &readAhead{reader: reader})
+}
+
+func verifyBlocks(metadata Metadata, source BlockSource) error {
 	defer source.Release()
 	cursor := metadata.NewCursor(keyspace.Span{}, Forward)
 	for ; cursor.PeekBlock(0) != nil; cursor.SkipBlocks(1) {

@@ -1,7 +1,6 @@
 package gc
 
 import (
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -35,6 +34,7 @@ const (
 type contentChecker struct {
 	*nodeapi.Services
 	permits *sched.Semaphore
+	objects *objectChecker
 
 	mutex       sync.Mutex
 	checks      map[referenceKey]*contentCheck
@@ -58,19 +58,72 @@ type contentCheck struct {
 }
 
 func newContentChecker(services *nodeapi.Services) *contentChecker {
-	return &contentChecker{Services: services, permits: sched.NewSemaphore(services.Scheduler, contentConcurrency), checks: map[referenceKey]*contentCheck{}}
+	permits := sched.NewSemaphore(services.Scheduler, contentConcurrency)
+	return &contentChecker{Services: services, permits: permits, objects: newObjectChecker(services, permits), checks: map[referenceKey]*contentCheck{}}
+}
+
+// checkObjects is checkContents with the shared checks of whole objects. It reads only the tables for which those fail or
+// find damage.
+func (c *contentChecker) checkObjects(objects []requiredObject, deadline time.Time) func(*manifest.Reference) contentState {
+	checks := make([]*objectCheck, len(objects))
+	for index, object := range objects {
+		checks[index] = c.objects.findCheck(object.rebuildable[0].Table, object.leader)
+	}
+	type objectResult struct {
+		state          contentState
+		damagedOffsets []int64
+	}
+	results := make(map[manifest.ObjectID]objectResult, len(objects))
+	var unproven []requiredObject
+	for index, object := range objects {
+		result := objectResult{state: contentUnknown}
+		if check := checks[index]; check != nil {
+			if c.Scheduler.Now().Sub(check.startTime) < presenceTimeout {
+				_, _ = check.damagedOffsets.Wait(deadline)
+			}
+			if !check.damagedOffsets.IsResolved() {
+				result.state = contentPending
+			} else if offsets, err := check.damagedOffsets.Wait(time.Time{}); err == nil {
+				result = objectResult{contentIntact, offsets}
+			}
+		}
+		if results[object.table.Object] = result; result.state == contentUnknown {
+			unproven = append(unproven, object)
+		} else if len(result.damagedOffsets) > 0 {
+			object.rebuildable = slices.DeleteFunc(slices.Clone(object.rebuildable), func(r *manifest.Reference) bool { return !containsOffset(result.damagedOffsets, r) })
+			unproven = append(unproven, object)
+		}
+	}
+	getContent := c.checkContents(unproven, deadline)
+	return func(reference *manifest.Reference) contentState {
+		switch result := results[reference.Table.Object]; {
+		case result.state == contentUnknown:
+			return getContent(reference)
+		case !containsOffset(result.damagedOffsets, reference):
+			return result.state
+		case getContent(reference) == contentIntact:
+			// The damage is outside the reference's span.
+			return contentIntact
+		}
+		return contentCorrupt
+	}
+}
+
+func containsOffset(offsets []int64, reference *manifest.Reference) bool {
+	_, isFound := slices.BinarySearch(offsets, reference.Table.Offset)
+	return isFound
 }
 
 // checkContents starts the checks that objects lack, and waits until deadline for those that are younger than presenceTimeout.
 // With a zero deadline it waits for all. The result looks up one of their references.
-func (c *contentChecker) checkContents(objects [][]manifest.Reference, deadline time.Time) func(*manifest.Reference) contentState {
+func (c *contentChecker) checkContents(objects []requiredObject, deadline time.Time) func(*manifest.Reference) contentState {
 	checks := map[referenceKey]*contentCheck{}
-	for _, references := range objects {
-		c.startCheck(references, checks)
+	for _, object := range objects {
+		c.startCheck(object.rebuildable, checks)
 	}
-	for _, references := range objects {
-		for i := range references {
-			check := checks[getReferenceKey(&references[i])]
+	for _, object := range objects {
+		for _, reference := range object.rebuildable {
+			check := checks[getReferenceKey(reference)]
 			if check != nil && (deadline.IsZero() || c.Scheduler.Now().Sub(check.startTime) < presenceTimeout) {
 				_, _ = check.damaged.Wait(deadline)
 			}
@@ -92,10 +145,15 @@ func (c *contentChecker) checkContents(objects [][]manifest.Reference, deadline 
 }
 
 // startCheck adds the checks of references to found.
-func (c *contentChecker) startCheck(references []manifest.Reference, found map[referenceKey]*contentCheck) {
+func (c *contentChecker) startCheck(references []*manifest.Reference, found map[referenceKey]*contentCheck) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	unchecked := slices.DeleteFunc(slices.Clone(references), func(r manifest.Reference) bool { return c.checks[getReferenceKey(&r)] != nil })
+	var unchecked []manifest.Reference
+	for _, reference := range references {
+		if c.checks[getReferenceKey(reference)] == nil {
+			unchecked = append(unchecked, *reference)
+		}
+	}
 	if len(unchecked) > 0 && c.activeCount < maxContentCheckCount {
 		check := &contentCheck{startTime: c.Scheduler.Now(), damaged: sched.NewFuture[map[referenceKey]bool](c.Scheduler)}
 		for i := range unchecked {
@@ -104,15 +162,15 @@ func (c *contentChecker) startCheck(references []manifest.Reference, found map[r
 		c.activeCount++
 		c.Scheduler.Go(func() { c.runCheck(unchecked, check) })
 	}
-	for i := range references {
-		key := getReferenceKey(&references[i])
+	for _, reference := range references {
+		key := getReferenceKey(reference)
 		found[key] = c.checks[key]
 	}
 }
 
 func (c *contentChecker) runCheck(references []manifest.Reference, check *contentCheck) {
 	var damaged []manifest.Reference
-	err := errors.New("the bucket is failing")
+	err := errBucketFailing
 	if c.permits.Acquire(1, time.Time{}); !c.Objects.IsUnavailable() {
 		damaged, err = tiering.FindDamagedReferences(c.Services, references, presenceRequestTimeout)
 	}

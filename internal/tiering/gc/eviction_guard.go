@@ -1,12 +1,14 @@
 package gc
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
@@ -90,16 +92,20 @@ func (g *evictionGuard) selectHeldEvictions(cause nodeapi.EvictionCause, evictio
 	isByAge, isCompared, deadline := cause == nodeapi.EvictionByAge, g.Objects.IsBucketCompared(), g.Scheduler.Now().Add(presenceTimeout)
 	objects, required := listRequiredObjects(evictions)
 	presences := g.checkPresences(objects, isByAge)
-	var foundObjects [][]manifest.Reference
+	var foundObjects []requiredObject
 	for index, object := range objects {
-		if presences[index] == presenceFound {
-			foundObjects = append(foundObjects, object.rebuildable)
+		if presences[index] == presenceFound && len(object.rebuildable) > 0 {
+			foundObjects = append(foundObjects, object)
 		}
 	}
 	if isByAge {
 		deadline = time.Time{}
 	}
-	getContent := g.contents.checkContents(foundObjects, deadline)
+	checkContents := g.contents.checkContents
+	if cause >= nodeapi.EvictionByDiskPressure {
+		checkContents = g.contents.checkObjects
+	}
+	getContent := checkContents(foundObjects, deadline)
 	mustBeFound, hasConflict := isByAge || g.hasSeenConflict.Load() && !isRoutinePressure, g.Objects.HasBucketConflict() && !isRoutinePressure
 	for index, references := range required {
 		var missing []fingerprint
@@ -161,7 +167,9 @@ type requiredReference struct {
 // requiredObject has any table of an object, and the references to it whose rebuild an eviction prevents.
 type requiredObject struct {
 	table       manifest.Table
-	rebuildable []manifest.Reference
+	rebuildable []*manifest.Reference
+	// leader is that of one of their ranges, or zero.
+	leader keyspace.NodeID
 }
 
 // listRequiredObjects returns the references of which the evictions drop copies, by object and by eviction.
@@ -179,8 +187,8 @@ func listRequiredObjects(evictions []nodeapi.Eviction) (objects []requiredObject
 				indexByObject[reference.Table.Object] = objectIndex
 			}
 			isRebuildable := eviction.PreventsRebuild(reference)
-			if isRebuildable {
-				objects[objectIndex].rebuildable = append(objects[objectIndex].rebuildable, *reference)
+			if object := &objects[objectIndex]; isRebuildable {
+				object.rebuildable, object.leader = append(object.rebuildable, reference), cmp.Or(object.leader, eviction.Leader)
 			}
 			required[index] = append(required[index], requiredReference{reference, objectIndex, isRebuildable})
 		}

@@ -109,20 +109,23 @@ func TestKnownIssueTableWithTombstonesIsNotRebuiltAboveImportedKey(t *testing.T)
 }
 
 // fillDisks shrinks the disks, and writes keys after "z" until all nodes have evicted the first range.
-func fillDisks(c *nodetest.Cluster) {
+func fillDisks(c *nodetest.Cluster) { fillDisksUntil(c, 0) }
+
+// fillDisksUntil is fillDisks until at most copyCount nodes have hot tables of the first range.
+func fillDisksUntil(c *nodetest.Cluster, copyCount int) {
 	const capacity, valueSize = 12 << 20, 256 << 10
 	for _, member := range c.Nodes {
 		member.Disk.SetFaults(vfs.Faults{Capacity: member.Disk.GetAllocatedBytes() + capacity})
 	}
-	isFirstRangeHot := func(member *nodetest.Member) bool {
+	isFirstRangeCold := func(member *nodetest.Member) bool {
 		status, _ := member.GetHost().GetReplica(keyspace.FirstUserRangeID)
-		return status.HotBytes > 0
+		return status.HotBytes == 0
 	}
 	// A leader keeps a table eight times as long as a follower.
 	c.Sleep(time.Minute)
 	value := make([]byte, valueSize)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
-	for index := 0; slices.ContainsFunc(c.Nodes, isFirstRangeHot); index++ {
+	for index := 0; len(slices.DeleteFunc(slices.Clone(c.Nodes), isFirstRangeCold)) > copyCount; index++ {
 		c.PutValue(string(value), fmt.Sprint("z/", index))
 		c.TierAll()
 		c.Sleep(100 * time.Millisecond)
