@@ -91,7 +91,7 @@ func TestEveryGETIsVerified(t *testing.T) {
 		"operations/verify":     {1, "checkLastByte ignores the body"},
 		"replication/peer":      {1, "openEnvelope checks the record's checksum"},
 		"storage/overflow":      {2, "ReadFile sets Verify afterwards"},
-		"tiering":               {2, "table.VerifyTable checks each table of the extent"},
+		"tiering":               {2, "table.InMemory.Verify checks each table of the extent"},
 		"tiering/cold":          {1, "the callers of newReadRequest set Verify, except downloadTables, which checks each table's metadata"},
 		"tiering/gc":            {2, "DecodeDirectoryAt checks the directory's checksum"},
 	}, isUnverifiedRead)

@@ -103,13 +103,14 @@ func planObjectExtents(services *nodeapi.Services, sample manifest.Table, timeou
 	if offset <= 0 || sample.DirectorySize <= 0 || sample.DirectorySize > checkExtentBytes {
 		return nil, fmt.Errorf("object %s of %d bytes has a directory of %d bytes, expected 1 to %d", name, sample.ObjectSize, sample.DirectorySize, checkExtentBytes)
 	}
-	data, err := services.Objects.Get(objstore.PriorityCollection, name, offset, sample.DirectorySize, services.Scheduler.Now().Add(timeout))
+	var entries []manifest.DirectoryEntry
+	reader := tableReader{services, manifest.Reference{Table: sample}, objstore.PriorityCollection, timeout}
+	_, err := reader.readExtent(offset-sample.Offset, sample.DirectorySize, func(data []byte) (err error) {
+		entries, err = manifest.DecodeDirectoryAt(data, offset)
+		return err
+	})
 	if err != nil {
 		return nil, err
-	}
-	entries, err := manifest.DecodeDirectoryAt(data, offset)
-	if err != nil {
-		return nil, fmt.Errorf("read the directory of object %s: %w", name, err)
 	}
 	// Another object under this name would pass its own checksums.
 	if !slices.ContainsFunc(entries, func(e manifest.DirectoryEntry) bool { return e.Offset == sample.Offset && e.Info == sample.Info }) {
