@@ -23,8 +23,7 @@ func (m *Manager) refetchStaleAnswers() {
 		w.runLocked(func() {
 			s := w.hostedReplicas.findReplica(rangeID)
 			if mayGetFloor := !m.peers.IsConfirmed(nil) && (s == nil || !s.replica.IsConfirmed()); mayGetFloor || w.hasUnknownFloor(rangeID) {
-				_, _, staleWitnesses := votebound.ComputeBound(m.NodeID, rangeID, getLocalDescriptor(s), keeper.answers)
-				nodeIDs = append(nodeIDs, staleWitnesses...)
+				nodeIDs = append(nodeIDs, keeper.answers.GetBound(rangeID, getLocalDescriptor(s)).StaleWitnesses...)
 			}
 		})
 	}
@@ -62,7 +61,7 @@ func (m *Manager) listStaleWitnessesOfChildren() (nodeIDs []keyspace.NodeID) {
 		}
 		// A further first answer would make the repeated ones stale again.
 		if len(staleWitnesses) == 0 {
-			staleWitnesses = votebound.ListStaleWitnesses(m.NodeID, members, m.floors.answers, witnesses, nil)
+			staleWitnesses = votebound.ListStaleWitnesses(m.NodeID, members, m.floors.answers.ListAnswers(), witnesses, nil)
 		}
 		nodeIDs = append(nodeIDs, staleWitnesses...)
 	})
@@ -120,8 +119,8 @@ func (m *Manager) replaceUnknownFloors() {
 		w := m.getWorker(kept.RangeID)
 		w.runLocked(func() {
 			local := getLocalDescriptor(w.hostedReplicas.findReplica(kept.RangeID))
-			if floor, isSufficient, _ := votebound.ComputeBound(m.NodeID, kept.RangeID, local, m.floors.answers); isSufficient {
-				w.setFloor(kept.RangeID, floor)
+			if bound := m.floors.answers.GetBound(kept.RangeID, local); bound.IsSufficient {
+				w.setFloor(kept.RangeID, bound.Floor)
 				isChanged = true
 			}
 		})

@@ -18,7 +18,7 @@ func (m *Manager) passFloorToChild(parent, child *hostedReplica, descriptor keys
 	parent.worker.runLocked(func() { floor.Last = parent.worker.floors[parent.rangeID].Last })
 	mayHaveMoved := m.mayChildHaveMoved(parent.rangeID, descriptor)
 	if mayHaveMoved {
-		floor = votebound.ComputeUnknownBound(m.NodeID, child.rangeID, keeper.answers)
+		floor = votebound.ComputeUnknownBound(m.NodeID, child.rangeID, keeper.answers.ListAnswers())
 	}
 	if floor.Last == consensus.UnknownPosition {
 		m.addChildFloor(parent.rangeID, child, floor)
@@ -34,7 +34,7 @@ func (m *Manager) passFloorToChild(parent, child *hostedReplica, descriptor keys
 // mayChildHaveMoved reports whether an earlier boot may have served child with voters that have not answered.
 // A witness that the child has left has only its tombstone, which names no member. It requires floors.mutex.
 func (m *Manager) mayChildHaveMoved(parentID keyspace.RangeID, child keyspace.Descriptor) bool {
-	answers := m.floors.answers
+	answers := m.floors.answers.ListAnswers()
 	if _, isSufficient, _ := votebound.ComputeBound(m.NodeID, child.ID, child, answers); isSufficient || !m.MayHaveErasedReplicas() {
 		return false
 	}

@@ -21,7 +21,10 @@ func TestChildMayHaveMovedIfRestartDiscardedAnswers(t *testing.T) {
 		"the parent has reached its floor": {keyspace.SystemRangeID, nil, false},
 	} {
 		m := new(Manager)
-		m.NodeID, m.floors.answers = 1, test.answers
+		m.NodeID, m.floors.answers = 1, votebound.NewAnswerSet(1)
+		for _, answer := range test.answers {
+			m.floors.answers.StoreAnswer(answer)
+		}
 		m.floors.inherited = map[keyspace.RangeID]consensus.VoteLowerBound{test.inheritedID: {Term: 6}}
 		m.floors.savedWitnesses.Store(&[]keyspace.NodeID{2, 3})
 		if actual := m.mayChildHaveMoved(parentID, child); actual != test.expected {

@@ -49,6 +49,16 @@ func (m *Manager) LacksReplica(descriptor *keyspace.Descriptor) bool {
 	return lacksData
 }
 
+// CountLeaderlessReplicas counts the replicas that know no leader.
+func (m *Manager) CountLeaderlessReplicas() (count int) {
+	m.visitReplicas(func(s *hostedReplica) {
+		if s.replica.GetLeaderNode() == 0 {
+			count++
+		}
+	})
+	return count
+}
+
 // ForgetReboot ends MayHaveErasedReplicas, but no floor. Since the disk was confirmed, the caller has found
 // LacksReplica false for the current descriptor of every range.
 func (m *Manager) ForgetReboot() {
@@ -103,7 +113,7 @@ func (w *worker) adoptErasedReplicaFloor(rangeID keyspace.RangeID, s *hostedRepl
 		return
 	}
 	// The earlier answers left no floor, so those that are discarded had no evidence for this member.
-	answers := slices.Clone(keeper.answers)
+	answers := slices.Clone(keeper.answers.ListAnswers())
 	for _, nodeID := range m.listFloorWitnesses() {
 		if !slices.ContainsFunc(answers, func(kept votebound.PeerEvidence) bool { return kept.NodeID == nodeID }) {
 			answers = append(answers, votebound.PeerEvidence{NodeID: nodeID})

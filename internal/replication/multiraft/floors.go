@@ -10,12 +10,10 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/codec"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
-	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
 	"github.com/curlew-grid/tierkv/internal/replication/replicarecord"
 	"github.com/curlew-grid/tierkv/internal/replication/votebound"
-	"github.com/curlew-grid/tierkv/internal/routing/router"
 	"github.com/curlew-grid/tierkv/internal/storage/checkpoint"
 )
 
@@ -25,19 +23,10 @@ import (
 // floorsKey is the checkpoint record of the floors that are not reached yet. After a crash, the machine confirms the disk without the peers.
 const floorsKey = "floors"
 
-const (
-	// remainingVotersTimeout covers the voters' syncs on slow disks, and the period for objections to the record of a clean shutdown.
-	remainingVotersTimeout      = 2 * time.Second
-	remainingVotersPollInterval = 50 * time.Millisecond
-)
-
 type rangeFloor struct {
 	RangeID keyspace.RangeID         `cbor:"1,keyasint"`
 	Floor   consensus.VoteLowerBound `cbor:"2,keyasint"`
 }
-
-// getEvidenceMethod returns the receiver's evidence for the floors of other nodes.
-var getEvidenceMethod = kv.Method[kv.Empty, votebound.PeerEvidence]{Name: "node.get_evidence", IsReadOnly: true, IsUrgent: true}
 
 // floorKeeper coordinates the changes of the workers' floors.
 type floorKeeper struct {
@@ -55,7 +44,11 @@ type floorKeeper struct {
 
 	// mutex guards the rest, and orders each change of a floor with the write of floorsKey.
 	mutex   *sched.Mutex
-	answers []votebound.PeerEvidence
+	answers *votebound.AnswerSet
+	// readyAnswers have not taken effect yet.
+	readyAnswers []readyAnswer
+	// isElectionRuledOut is set once wouldForceElection was false for every range, and until the next answer.
+	isElectionRuledOut bool
 	// inherited holds the floors that earlier boots left.
 	inherited map[keyspace.RangeID]consensus.VoteLowerBound
 	// answeredNodes have answered in this boot, and inheritedWitnesses is the value of floorWitnessesKey at its start.
@@ -67,98 +60,6 @@ type floorKeeper struct {
 	refetchCounts   map[keyspace.NodeID]int
 }
 
-func (m *Manager) getEvidence(kv.Empty) (votebound.PeerEvidence, error) {
-	answer := votebound.PeerEvidence{NodeID: m.NodeID, Replicas: map[keyspace.RangeID]votebound.ReplicaEvidence{}}
-	// A node that has just started is still applying its logs.
-	m.waitUntil(stepTimeout/2, func() bool {
-		areMembersCurrent := true
-		m.visitReplicas(func(s *hostedReplica) {
-			evidence := votebound.ReplicaEvidence{Floor: s.replica.GetFloorForPeers()}
-			if state := s.replica.GetState(); state != nil {
-				evidence.ConfigVersion, evidence.Members = state.Descriptor.ConfigVersion, state.Descriptor.Replicas
-				evidence.PendingJointVersion, evidence.MaxDemotedID = s.replica.GetPendingJointVersion(), state.MaxDemotedID
-				if !s.replica.HasUnappliedMembers() {
-					evidence.LastVote = new(s.replica.GetLastVote())
-				}
-				evidence.IsComplete = (s.replica.IsConfirmed() || m.peers.IsConfirmed(nil)) && !s.replica.IsBelowFloor()
-			}
-			answer.Replicas[s.rangeID], areMembersCurrent = evidence, areMembersCurrent && !s.replica.HasUnappliedMembers()
-		})
-		return areMembersCurrent
-	})
-	answer.Tombstones = m.CopyTombstones()
-	// No candidate could reach a floor whose entries a crash of this node had erased.
-	return answer, m.log.WaitSynced(m.log.GetLastSequence())
-}
-
-// adoptFloors implements peer.Options.AdoptFloors. An answer that is not required can still lower a floor, or reveal an erased replica.
-func (m *Manager) adoptFloors(peerID keyspace.NodeID, isRequired bool) error {
-	if !isRequired && !m.floors.isEvidenceMissing(peerID) && len(m.listUnreachedFloors()) == 0 {
-		m.refetchAnswerOfEarlierBoot(peerID)
-	} else if err := m.fetchEvidence(peerID, isRequired); err != nil {
-		return err
-	}
-	m.floors.adoptedNodes.Store(peerID, true)
-	return nil
-}
-
-func (m *Manager) requestEvidence(peerID keyspace.NodeID) (votebound.PeerEvidence, error) {
-	precedingNodes := *m.floors.respondingNodes.Load()
-	// The peer waits for its sync in progress and the next, and would do so again for a retry.
-	deadline := m.getDeadline(stepTimeout + 2*m.getSyncLatency(peerID))
-	answer, err := router.CallNode(m.Router, getEvidenceMethod, peerID, kv.Empty{}, deadline)
-	answer.PrecedingNodes = precedingNodes
-	return answer, err
-}
-
-// fetchEvidence updates the floors with a peer's answer, which replaces any earlier one.
-func (m *Manager) fetchEvidence(peerID keyspace.NodeID, isRequired bool) error {
-	answer, err := m.requestEvidence(peerID)
-	if err != nil {
-		return err
-	}
-	keeper := &m.floors
-	keeper.mutex.Lock()
-	defer keeper.mutex.Unlock()
-	if isRequired {
-		m.waitForRemainingVoters(answer)
-	}
-	// Other evidence may have come first.
-	isRequired = isRequired && !m.peers.IsConfirmed(nil)
-	// The floors of a required answer end if this boot followed a clean shutdown, which says nothing about an earlier rollback.
-	isMissingSinceEarlierBoot := len(keeper.inheritedWitnesses) > 0 && !slices.Contains(keeper.inheritedWitnesses, peerID)
-	mayRevealReplicas := isMissingSinceEarlierBoot || !isRequired && m.MayHaveErasedReplicas()
-	keeper.storeAnswer(answer)
-	if !slices.Contains(keeper.answeredNodes, peerID) {
-		keeper.answeredNodes = append(keeper.answeredNodes, peerID)
-	}
-	keeper.hasRequiredAnswer = keeper.hasRequiredAnswer || isRequired
-	for _, rangeID := range m.listRangesInEvidence() {
-		w := m.getWorker(rangeID)
-		w.runLocked(func() {
-			s := w.hostedReplicas.findReplica(rangeID)
-			if mayRevealReplicas {
-				w.adoptErasedReplicaFloor(rangeID, s, answer)
-			}
-			floor, isSufficient, _ := votebound.ComputeBound(m.NodeID, rangeID, getLocalDescriptor(s), keeper.answers)
-			_, hasFloor := w.floors[rangeID]
-			if isNeeded := isRequired && (s == nil || !s.replica.IsConfirmed()); isSufficient && (isNeeded || hasFloor) {
-				w.setFloor(rangeID, floor)
-			} else if isNeeded {
-				w.setFloor(rangeID, floor.Merge(keeper.inherited[rangeID]))
-			}
-			// A deposed leader can also answer after the confirmation, or in a later boot.
-			if w.hasUnknownFloor(rangeID) && (s == nil || s.replica.IsBelowUnknownFloor()) {
-				w.setFloor(rangeID, w.floors[rangeID].Merge(votebound.ComputeUnknownBound(m.NodeID, rangeID, []votebound.PeerEvidence{answer})))
-			}
-		})
-	}
-	m.saveFloors()
-	keeper.signal.Notify()
-	m.refetchStaleAnswers()
-	return nil
-}
-
 // getLocalDescriptor returns the empty descriptor if s is nil or has no data. It requires the worker's mutex.
 func getLocalDescriptor(s *hostedReplica) keyspace.Descriptor {
 	if s == nil || s.replica.GetState() == nil {
@@ -167,56 +68,11 @@ func getLocalDescriptor(s *hostedReplica) keyspace.Descriptor {
 	return s.replica.GetState().Descriptor
 }
 
-// storeAnswer keeps an answer of the same node that was requested later. It requires mutex.
-func (k *floorKeeper) storeAnswer(answer votebound.PeerEvidence) {
-	if nodeIDs := *k.respondingNodes.Load(); !slices.Contains(nodeIDs, answer.NodeID) {
-		k.respondingNodes.Store(new(append(nodeIDs, answer.NodeID)))
-	}
-	isLater := func(kept votebound.PeerEvidence) bool {
-		return kept.NodeID == answer.NodeID && len(kept.PrecedingNodes) > len(answer.PrecedingNodes)
-	}
-	if slices.ContainsFunc(k.answers, isLater) {
-		return
-	}
-	k.answers = append(slices.DeleteFunc(k.answers, func(kept votebound.PeerEvidence) bool { return kept.NodeID == answer.NodeID }), answer)
-}
-
-// waitForRemainingVoters delays an answer that would force an election, which a further answer or the record of a clean
-// shutdown usually makes unnecessary. Meanwhile its sender confirms no replica. It requires floors.mutex, and releases it while it sleeps.
-func (m *Manager) waitForRemainingVoters(answer votebound.PeerEvidence) {
-	keeper, deadline := &m.floors, m.getDeadline(remainingVotersTimeout)
-	keeper.storeAnswer(answer)
-	m.refetchStaleAnswers()
-	for !m.peers.IsConfirmed(nil) && m.Scheduler.Now().Before(deadline) && slices.ContainsFunc(m.listRangesInEvidence(), m.wouldForceElection) {
-		keeper.mutex.Unlock()
-		m.Scheduler.Sleep(remainingVotersPollInterval)
-		keeper.mutex.Lock()
-	}
-}
-
-// wouldForceElection reports whether the answers give an unconfirmed replica a floor in a term after all of theirs. It requires floors.mutex.
-func (m *Manager) wouldForceElection(rangeID keyspace.RangeID) bool {
-	var local keyspace.Descriptor
-	w, isConfirmed := m.getWorker(rangeID), false
-	w.runLocked(func() {
-		s := w.hostedReplicas.findReplica(rangeID)
-		local, isConfirmed = getLocalDescriptor(s), s != nil && s.replica.IsConfirmed()
-	})
-	floor, _, _ := votebound.ComputeBound(m.NodeID, rangeID, local, m.floors.answers)
-	return !isConfirmed && !slices.ContainsFunc(m.floors.answers, func(answer votebound.PeerEvidence) bool { return answer.Replicas[rangeID].Floor.Term >= floor.Term })
-}
-
 // listRangesInEvidence adds to the local ranges those in which an answer has a member on this node or may have one.
 // A rollback can have erased a whole replica, which a vote request would create again. It requires floors.mutex.
 func (m *Manager) listRangesInEvidence() (rangeIDs []keyspace.RangeID) {
 	m.visitReplicaFields(func(s *hostedReplica) { rangeIDs = append(rangeIDs, s.rangeID) })
-	for _, answer := range m.floors.answers {
-		for rangeID, evidence := range answer.Replicas {
-			if evidence.Members == nil || evidence.HasMemberOnNode(m.NodeID) {
-				rangeIDs = append(rangeIDs, rangeID)
-			}
-		}
-	}
+	rangeIDs = m.floors.answers.AppendMemberRanges(rangeIDs)
 	slices.Sort(rangeIDs)
 	return slices.Compact(rangeIDs)
 }
@@ -273,6 +129,7 @@ func (m *Manager) loadFloors(records map[string][]byte) error {
 		}
 	}
 	m.floors.inheritedWitnesses, m.floors.refetchCounts = witnesses, map[keyspace.NodeID]int{}
+	m.floors.answers = votebound.NewAnswerSet(m.NodeID)
 	m.floors.respondingNodes.Store(new([]keyspace.NodeID))
 	m.floors.savedWitnesses.Store(&witnesses)
 	for _, stored := range floors {
@@ -302,7 +159,7 @@ func (m *Manager) dropFloors(shouldDrop func(keyspace.RangeID, *hostedReplica) b
 		m.saveFloors()
 	}
 	if keptCount == 0 && m.peers.IsConfirmed(nil) && !m.MayHaveErasedReplicas() {
-		m.floors.answers = nil
+		m.floors.answers = votebound.NewAnswerSet(m.NodeID)
 	}
 	return keptCount
 }

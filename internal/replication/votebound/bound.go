@@ -35,6 +35,8 @@ type PeerEvidence struct {
 	NodeID     keyspace.NodeID                         `cbor:"1,keyasint"`
 	Replicas   map[keyspace.RangeID]ReplicaEvidence    `cbor:"2,keyasint"`
 	Tombstones map[keyspace.RangeID]keyspace.ReplicaID `cbor:"3,keyasint"`
+	// Packed replaces Replicas and Tombstones on the wire if the Request accepts that.
+	Packed []byte `cbor:"4,keyasint,omitempty"`
 	// PrecedingNodes had answered this boot before this answer was requested. It is not sent.
 	PrecedingNodes []keyspace.NodeID `cbor:"-"`
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -21,6 +22,9 @@ const confirmationDelay = 2500 * time.Millisecond
 
 // maxErasureSurveyInterval is long, since every node that lost power repeats that survey while any range is unavailable.
 const maxErasureSurveyInterval = time.Minute
+
+// electionPollInterval exceeds the usual backoff between campaigns.
+const electionPollInterval = time.Second
 
 // RecordShutdown lets the next start confirm the disk without the other nodes, even after a reboot (I13).
 // The node must not serve afterwards.
@@ -91,26 +95,43 @@ func (n *Node) resolveUnconfirmedDisk(m *member) {
 		}
 	})
 	scheduler.Sleep(confirmationDelay)
-	lacksWitnesses := func(route kv.Route) bool { return !m.isRangeWitnessed(&route.Descriptor, true) }
+	source := &membershipSource{node: n, member: m}
+	lacksWitnesses := func(route kv.Route) bool { return !m.isRangeWitnessed(&route.Descriptor) }
 	for interval := minSurveyInterval; !peers.IsConfirmed(nil); scheduler.Sleep(interval) {
 		interval = min(2*interval, maxSurveyInterval)
-		// The cached routes save surveys that would fail.
-		if peers.GetRollbackError() == nil && slices.ContainsFunc(m.Directory.List(keyspace.Span{}), lacksWitnesses) {
-			continue
-		}
-		if status, err := admin.GetStatus(n.router, n.getDeadline(surveyTimeout)); err == nil {
-			n.applySurvey(m, status)
+		if peers.GetRollbackError() != nil {
+			n.retireIfReplaceable(m)
+		} else if !slices.ContainsFunc(m.Directory.List(keyspace.Span{}), lacksWitnesses) {
+			// The cached routes save surveys that would fail.
+			m.confirmByVoters(source)
 		}
 	}
-	n.ruleOutErasedReplicas(m)
+	m.ruleOutErasedReplicas(source)
+}
+
+func (n *Node) retireIfReplaceable(m *member) {
+	status, err := admin.GetStatus(n.router, n.getDeadline(surveyTimeout))
+	if rollbackError := m.GetPeers().GetRollbackError(); err == nil && rollbackError != nil && retirement.CheckMajorities(status, m.identity.getOwner()) == nil {
+		n.retireIdentity(rollbackError)
+	}
+}
+
+func (m *member) confirmByVoters(source *membershipSource) {
+	membership, err := source.surveyMembership()
+	lacksWitnesses := func(descriptor keyspace.Descriptor) bool { return !m.isRangeWitnessed(&descriptor) }
+	if err == nil && m.GetPeers().GetRollbackError() == nil && membership.IsComplete && !slices.ContainsFunc(membership.Descriptors, lacksWitnesses) {
+		m.GetPeers().ConfirmByVoters()
+	}
 }
 
 // ruleOutErasedReplicas surveys the cluster until the node has the data of each replica that the ranges place on it.
 // Any later replica without data is new, and may vote without a floor.
-func (n *Node) ruleOutErasedReplicas(m *member) {
+func (m *member) ruleOutErasedReplicas(source *membershipSource) {
+	lacksReplica := func(descriptor keyspace.Descriptor) bool { return m.LacksReplica(&descriptor) }
 	for interval := time.Second; m.MayHaveErasedReplicas(); interval = min(2*interval, maxErasureSurveyInterval) {
-		status, err := admin.GetStatus(n.router, n.getDeadline(surveyTimeout))
-		if err == nil && m.hasAllReplicas(status) {
+		m.waitForElections()
+		membership, err := source.surveyMembership()
+		if err == nil && membership.IsCurrent && !slices.ContainsFunc(membership.Descriptors, lacksReplica) {
 			m.ForgetReboot()
 			return
 		}
@@ -118,38 +139,21 @@ func (n *Node) ruleOutErasedReplicas(m *member) {
 	}
 }
 
-// hasAllReplicas trusts a descriptor only with a leader and a live majority, of which one would know of a later move.
-func (m *member) hasAllReplicas(status *admin.Status) bool {
-	isLive := map[keyspace.NodeID]bool{}
-	for _, node := range status.Nodes {
-		isLive[node.ID] = node.IsLive
-	}
-	ranges, isComplete := status.ListAllRanges()
-	return isComplete && !slices.ContainsFunc(ranges, func(info admin.RangeInfo) bool {
-		hasQuorum := info.Descriptor.HasQuorum(func(member keyspace.Replica) bool { return isLive[member.NodeID] })
-		return info.Leader == 0 || !hasQuorum || m.LacksReplica(&info.Descriptor)
-	})
-}
-
-func (n *Node) applySurvey(m *member, status *admin.Status) {
-	if machineRollbackError := m.GetPeers().GetRollbackError(); machineRollbackError != nil {
-		if retirement.CheckMajorities(status, m.identity.getOwner()) == nil {
-			n.retireIdentity(machineRollbackError)
+// waitForElections waits while the node's replicas are gaining leaders. A survey would fail meanwhile, and slow the elections.
+func (m *member) waitForElections() {
+	for previousCount := math.MaxInt; ; m.Scheduler.Sleep(electionPollInterval) {
+		count := m.CountLeaderlessReplicas()
+		if count == 0 || count >= previousCount {
+			return
 		}
-		return
-	}
-	lacksWitnesses := func(info admin.RangeInfo) bool { return !m.isRangeWitnessed(&info.Descriptor, info.Leader != 0) }
-	if ranges, isComplete := status.ListAllRanges(); isComplete && !slices.ContainsFunc(ranges, lacksWitnesses) {
-		m.GetPeers().ConfirmByVoters()
+		previousCount = count
 	}
 }
 
-// isRangeWitnessed reports whether the range's voters have confirmed the disk, or a current descriptor excludes it.
-func (m *member) isRangeWitnessed(descriptor *keyspace.Descriptor, isCurrent bool) bool {
-	if _, isMember := descriptor.FindReplicaOnNode(m.NodeID); isMember {
-		return m.GetPeers().HasWitnessInEveryMajority(descriptor)
-	}
-	return isCurrent
+// isRangeWitnessed reports whether the range's voters have confirmed the disk, or descriptor excludes it.
+func (m *member) isRangeWitnessed(descriptor *keyspace.Descriptor) bool {
+	_, isMember := descriptor.FindReplicaOnNode(m.NodeID)
+	return !isMember || m.GetPeers().HasWitnessInEveryMajority(descriptor)
 }
 
 func (m *member) describeUnconfirmedDisk() string {

@@ -2,35 +2,107 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
-	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
-	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
-	"github.com/curlew-grid/tierkv/internal/replication/votebound"
-	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
 
-// Simulated tasks take no time, so this counts the evidence that one node must process after a power loss.
-func TestKnownIssueEvidenceGrowsWithCluster(t *testing.T) {
-	getEvidence := kv.Method[kv.Empty, votebound.PeerEvidence]{Name: "node.get_evidence", IsReadOnly: true}
-	nodetest.Run(t, nodetest.Options{NodeCount: 6}, func(c *nodetest.Cluster) {
-		for index := range 12 {
-			c.SplitAt(keyspace.Key(fmt.Sprint("key", index)))
-		}
-		c.Sleep(time.Minute)
-		unsharedCount := 0
-		for _, member := range c.Nodes[1:] {
-			answer, err := router.CallNode(c.Nodes[0].GetRouter(), getEvidence, member.GetNodeID(), kv.Empty{}, c.GetDeadline())
-			c.RequireNoError(err)
-			for _, evidence := range answer.Replicas {
-				if !evidence.HasMemberOnNode(c.Nodes[0].GetNodeID()) {
-					unsharedCount++
+func restartAllNodes(c *nodetest.Cluster, stopNode func(*nodetest.Member)) {
+	for _, member := range c.Nodes {
+		stopNode(member)
+	}
+	for _, member := range c.Nodes {
+		c.StartNode(member)
+	}
+}
+
+func splitRanges(c *nodetest.Cluster, rangeCount int) {
+	var keys []keyspace.Key
+	for index := range rangeCount - 1 {
+		keys = append(keys, keyspace.Key(fmt.Sprintf("meter/%012d", index)))
+	}
+	c.SplitAt(keys...)
+	c.PutValue("value", "a", "z")
+	c.Sleep(10 * time.Second)
+}
+
+func mayHaveErasedReplicas(member *nodetest.Member) bool {
+	return member.GetHost().(interface{ MayHaveErasedReplicas() bool }).MayHaveErasedReplicas()
+}
+
+// Simulated tasks take no time, so this counts the bytes that nodes must encode and decode.
+func TestPowerLossAddsFewBytesToRestart(t *testing.T) {
+	const nodeCount, rangeCount, maxBytesPerNodeAndRange = 12, 600, 42
+	nodetest.Run(t, nodetest.Options{NodeCount: nodeCount}, func(c *nodetest.Cluster) {
+		splitRanges(c, rangeCount)
+		measureRestart := func(stopNode func(*nodetest.Member)) (byteCount int64) {
+			c.StartMeter()
+			restartAllNodes(c, stopNode)
+			c.Sleep(8 * time.Second)
+			for _, member := range c.Nodes {
+				if byteCount += member.Traffic.ReceivedBytes; !member.IsReady() || mayHaveErasedReplicas(member) {
+					t.Errorf("node %d has not finished the checks of its disk after 8 s", member.GetNodeID())
 				}
 			}
+			c.RequireContents()
+			return byteCount
 		}
-		testcheck.ExpectFailure(t, unsharedCount > 0, "each peer sends evidence for ranges that it does not share with the caller")
+		crashBytes := measureRestart(c.KillNode)
+		c.Sleep(10 * time.Second)
+		addedBytes := (measureRestart(c.CutPower) - crashBytes) / (nodeCount * rangeCount)
+		if addedBytes > maxBytesPerNodeAndRange {
+			t.Errorf("a power loss adds %d bytes for each node and range, expected at most %d", addedBytes, maxBytesPerNodeAndRange)
+		}
 	})
+}
+
+// A save of the floors takes several syncs, so one for each answer would delay the confirmation in proportion to the peers.
+func TestAnswersOfManyPeersShareSaves(t *testing.T) {
+	const nodeCount, syncLatency, maxAddedSyncCount = 18, 50 * time.Millisecond, 15
+	nodetest.Run(t, nodetest.Options{NodeCount: nodeCount}, func(c *nodetest.Cluster) {
+		splitRanges(c, 150)
+		for _, member := range c.Nodes {
+			c.SetSyncLatency(member, syncLatency)
+		}
+		measureRestart := func(stopNode func(*nodetest.Member)) time.Duration {
+			restartAllNodes(c, stopNode)
+			startTime := c.Now()
+			c.WaitUntil("all nodes are ready", func() bool {
+				return !slices.ContainsFunc(c.Nodes, func(member *nodetest.Member) bool { return !member.IsReady() })
+			})
+			return c.Now().Sub(startTime)
+		}
+		crashDuration := measureRestart(c.KillNode)
+		c.Sleep(10 * time.Second)
+		duration := measureRestart(c.CutPower)
+		if duration > crashDuration+maxAddedSyncCount*syncLatency {
+			t.Errorf("the nodes are ready %s after a power loss and %s after a crash, expected at most %d more syncs of %s", duration, crashDuration, maxAddedSyncCount, syncLatency)
+		}
+	})
+}
+
+// The surveyor is the running node with the lowest ID.
+func TestSurveysEndWithoutUsableSurveyor(t *testing.T) {
+	for _, fault := range []string{"down", "cut off from all but one node"} {
+		nodetest.Run(t, nodetest.Options{NodeCount: 7}, func(c *nodetest.Cluster) {
+			splitRanges(c, 20)
+			members := slices.SortedFunc(slices.Values(c.Nodes), func(a, b *nodetest.Member) int { return int(a.GetNodeID()) - int(b.GetNodeID()) })
+			surveyor, caller := members[0], members[1]
+			c.CutPower(caller)
+			c.StartNode(caller)
+			if c.Sleep(2 * time.Second); !mayHaveErasedReplicas(caller) {
+				t.Fatalf("the surveyor is %s: the restarted node needs no survey", fault)
+			}
+			if fault == "down" {
+				c.KillNode(surveyor)
+			} else {
+				c.SetLinkFaults(nodetest.LinkFaults{IsCut: true}, surveyor, members[2:]...)
+			}
+			c.WaitUntil("the restarted node has seen all ranges with a leader", func() bool { return !mayHaveErasedReplicas(caller) })
+			c.RequireContents()
+		})
+	}
 }

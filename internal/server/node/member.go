@@ -14,6 +14,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/cluster/leaderbalance"
 	"github.com/curlew-grid/tierkv/internal/cluster/ownership"
 	"github.com/curlew-grid/tierkv/internal/cluster/statesync"
+	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/operations/backup"
 	"github.com/curlew-grid/tierkv/internal/operations/changefeed"
 	"github.com/curlew-grid/tierkv/internal/operations/explain"
@@ -60,6 +61,7 @@ type member struct {
 	readiness *control.Readiness
 	discovery *discovery.Service
 	balancer  *leaderbalance.Balancer
+	surveyor  *admin.MembershipSurveyor
 
 	outageWrites      outageWrites
 	hasRollbackRecord atomic.Bool
@@ -229,6 +231,8 @@ func (n *Node) startServices(m *member) error {
 	nodeapi.RegisterNodeMethod(m.methods, nodeapi.ConfirmDisk, func(request nodeapi.ConfirmDiskRequest) (kv.Empty, error) {
 		return m.confirmDisk(request, n.getProcessID())
 	})
+	m.surveyor = admin.NewMembershipSurveyor(n.router, surveyTimeout)
+	nodeapi.RegisterNodeMethod(m.methods, admin.SurveyMembership, m.surveyor.SurveyMembership)
 	m.Start(rangeReader, m.methods)
 	m.CompleteExports(multiraft.ColdSource{OpenManifest: runStore.OpenManifest, VisitManifests: m.visitManifests})
 	n.startDegradationMonitor(m)
