@@ -12,9 +12,11 @@ import (
 
 func (m *Manager) measureFiles() diskbudget.Files {
 	blockBytes, metadataBytes := m.GetCacheLimit()
+	tableBytes := m.engine.GetAllocatedBytes() - m.engine.GetWritingBytes()
+	releasedBytes := min(m.engine.GetReleasedBytes(), max(tableBytes, 0))
 	files := diskbudget.Files{
 		FixedBytes: m.Checkpoints.GetAllocatedBytes() + m.Ballast.GetSize(), CacheLimit: blockBytes + metadataBytes,
-		TableBytes: m.engine.GetAllocatedBytes() - m.engine.GetWritingBytes(), MemtableBytes: m.budget.memtableBytes.Load(),
+		TableBytes: tableBytes - releasedBytes, ReleasedBytes: releasedBytes, MemtableBytes: m.budget.memtableBytes.Load(),
 		WALBytes: m.log.GetAllocatedBytes() + m.log.GetUnsyncedBytes(), ClosedWALBytes: m.log.GetClosedBytes(),
 		IsBallastInUse: m.Ballast.IsInUse(), SpareBallastBytes: m.Ballast.GetSpareBytes(),
 	}

@@ -76,9 +76,7 @@ func (m *Manager) runEvictor() {
 		now, retention := m.Scheduler.Now().UnixNano(), int64(m.System.GetSystemState().Settings.HotRetention)
 		window := retentionWindow{start: now - retention, end: now + min(retention, math.MaxInt64-now)}
 		usage, hasExpired := m.measureTierUsage(window)
-		// Evicted tables count as stored until the file system has freed them, which can take seconds.
 		diskUsage := m.disk.MeasureUsage()
-		diskUsage.TableBytes -= m.engine.GetReleasedBytes()
 		if byteCount := diskUsage.GetEvictionTarget(); byteCount > 0 && usage.evictableSince != math.MaxInt64 {
 			cause := nodeapi.EvictionByDiskPressure
 			if diskUsage.IsEvictionUrgent() {

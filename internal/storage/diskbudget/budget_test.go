@@ -24,6 +24,7 @@ func TestStateDependsOnWhatOnlyUploadsCanFree(t *testing.T) {
 		expected State
 	}{
 		"uploaded tables":     {Usage{Files: Files{TableBytes: 90}, EvictableBytes: 80}, Normal},
+		"dead tables":         {Usage{Files: Files{TableBytes: 60, ReleasedBytes: 30}}, Normal},
 		"closed WAL segments": {Usage{Files: Files{WALBytes: 95, ClosedWALBytes: 90}}, Normal},
 		"backlog":             {Usage{Files: Files{TableBytes: 40}, BacklogBytes: 40}, Pressure},
 		"empty caches":        {Usage{Files: Files{TableBytes: 66, CacheLimit: 10}}, AtLimit},
@@ -92,10 +93,25 @@ func TestShortagesExpireIndependently(t *testing.T) {
 }
 
 func TestWALLimitFallsGradually(t *testing.T) {
-	for tableBytes, expectedLimit := range map[int64]int64{0: 125, 700: 125, 730: 110, 740: 100, 741: 99, 755: 85, 760: 0} {
+	for tableBytes, expectedLimit := range map[int64]int64{0: 125, 700: 125, 730: 110, 740: 100, 741: 99, 755: 85, 760: 80, 830: 10, 840: 0} {
 		usage := Usage{Limit: 1000, Files: Files{TableBytes: tableBytes, WALBytes: 100, ClosedWALBytes: 100}}
 		if limit := usage.GetWALLimit(); limit != expectedLimit {
 			t.Errorf("GetWALLimit with TableBytes %d returned %d, expected %d", tableBytes, limit, expectedLimit)
 		}
+	}
+}
+
+func TestDeadTablesCountOnlyTowardsThePeak(t *testing.T) {
+	files := Files{TableBytes: 60 * percentBytes, ReleasedBytes: 28 * percentBytes}
+	budget := newTestBudget(&files)
+	if admitter := budget.NewAdmitter(); admitter.AdmitProposal(1) {
+		t.Error("a write was admitted with 88% of the limit allocated")
+	}
+	if usage := budget.MeasureUsage(); usage.GetEvictionTarget() != 0 {
+		t.Errorf("the eviction target is %d, expected 0", usage.GetEvictionTarget())
+	}
+	files.ReleasedBytes = 10 * percentBytes
+	if usage := budget.MeasureUsage(); usage.GetWALLimit() != testLimit/8 {
+		t.Errorf("the WAL limit after a small refusal is %d, expected %d", usage.GetWALLimit(), testLimit/8)
 	}
 }

@@ -47,6 +47,8 @@ type Files struct {
 	CacheBytes, CacheLimit int64
 	// TableBytes leaves out a table that is being written, which still counts as its memtable or its reservation.
 	TableBytes, MemtableBytes int64
+	// ReleasedBytes is the dead tables that the file system has yet to free. TableBytes leaves them out too.
+	ReleasedBytes int64
 	// WALBytes includes the closed segments and the records that are not written yet.
 	WALBytes, ClosedWALBytes int64
 	IsBallastInUse           bool
@@ -74,7 +76,7 @@ type Usage struct {
 
 func (u *Usage) getShare(percent int64) int64 { return u.Limit * percent / 100 }
 
-// getStoredBytes returns everything but the WAL, as if all entries were applied and flushed.
+// getStoredBytes returns everything but the WAL and the dead tables, as if all entries were applied and flushed.
 func (u *Usage) getStoredBytes() int64 {
 	return u.FixedBytes + u.CacheBytes + u.TableBytes + u.MemtableBytes + u.AdmittedBytes + u.UnappliedBytes
 }
@@ -86,7 +88,7 @@ func (u *Usage) getRetainedBytes() int64 {
 }
 
 func (f *Files) getTotalBytes() int64 {
-	return f.FixedBytes + f.CacheBytes + f.TableBytes + f.MemtableBytes + f.WALBytes
+	return f.FixedBytes + f.CacheBytes + f.TableBytes + f.ReleasedBytes + f.MemtableBytes + f.WALBytes
 }
 
 // getPeakBytes returns the most that the files can reach without new writes.
@@ -113,7 +115,7 @@ func (u *Usage) CanMoveUnapplied() bool {
 
 // getLastingBytes returns the peak bytes that remain after flushes and the work in progress.
 func (u *Usage) getLastingBytes() int64 {
-	return u.getPeakBytes() - u.GetFreeableWALBytes() - u.ReservedBytes
+	return u.getPeakBytes() - u.GetFreeableWALBytes() - u.ReservedBytes - u.ReleasedBytes
 }
 
 // GetBacklogLimit returns the backlog at which writes are refused.
@@ -146,12 +148,13 @@ func (u *Usage) CanAdmitRetry() bool {
 }
 
 // GetWALLimit returns the freeable WAL bytes that the disk has space for. Near the peak level it falls by one byte
-// for each byte of other data, so that the priority of flushes grows with the excess.
+// for each byte of other data, so that the priority of flushes grows with the excess. A node that still stores writes
+// keeps that allowance, since a limit of zero makes it flush every memtable for each segment.
 func (u *Usage) GetWALLimit() int64 {
-	if u.GetState() >= AtLimit || u.RefusedBytes > 0 {
+	if u.GetState() >= Full || u.Shortage >= AtLimit {
 		return 0
 	}
-	otherBytes := u.getPeakBytes() - u.GetFreeableWALBytes()
+	otherBytes := u.getPeakBytes() - u.GetFreeableWALBytes() + u.RefusedBytes
 	return min(u.Limit/8, max(u.getShare(peakLevel-margin)-otherBytes, 0))
 }
 
@@ -192,7 +195,7 @@ func (u *Usage) canHoldSnapshot(byteCount, replacedBytes int64) bool {
 func (u *Usage) canHoldInherited(byteCount int64) bool {
 	// Under a constant limit, leaders keep their entries within this share.
 	hasLimitFallen := u.UnappliedBytes > u.Limit/tailDivisor
-	canFreeSpace := u.TableBytes+u.ReservedBytes+u.GetFreeableWALBytes() > u.getShare(margin)
+	canFreeSpace := u.TableBytes+u.ReleasedBytes+u.ReservedBytes+u.GetFreeableWALBytes() > u.getShare(margin)
 	return hasLimitFallen && !canFreeSpace && u.GetState() != OutOfSpace &&
 		u.getPeakBytes()+admittedCopyCount*byteCount <= u.Capacity
 }
