@@ -173,5 +173,12 @@ func (s *hostedReplica) ShouldTransferForSpace(to keyspace.NodeID) bool {
 	// Such a node is briefly free of pressure after each eviction or snapshot.
 	const minReliefDuration = 5 * time.Second
 	hasLastingSpace := m.getNodeHealth(to).Disk == diskbudget.Normal && s.worker.now.Sub(s.worker.pressureTimes[to]) >= minReliefDuration
-	return !m.disk.IsFreeingSpace() || hasLastingSpace
+	return hasLastingSpace || !m.disk.IsFreeingSpace() && !s.CanLeadInReserve()
+}
+
+// CanLeadInReserve implements replica.Host. In a bucket outage, similar nodes fill within seconds of each other, and the
+// last one would collect all leaderships. While uploads free space, writes wait for them instead.
+func (s *hostedReplica) CanLeadInReserve() bool {
+	m := s.worker.manager
+	return m.disk.HasReserve() && !m.disk.IsFreeingSpace() && (m.Checkpoints == nil || !m.Checkpoints.IsErased())
 }

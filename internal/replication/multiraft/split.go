@@ -82,6 +82,12 @@ func (s *hostedReplica) splitRange(target nodeapi.RangeTarget, request nodeapi.S
 	if m := s.worker.manager; m.getHealth().Disk == diskbudget.Full {
 		return done, kv.NewError(kv.StatusDiskLimit, "node %d, which leads range %d, has no space for another range until uploads free some", m.NodeID, s.rangeID)
 	}
+	hasHeadroom := func(member keyspace.Replica) bool {
+		return s.worker.manager.getHeadroom(member.NodeID) == replica.HeadroomNormal
+	}
+	if !request.IsManual && !descriptor.HasQuorum(hasHeadroom) {
+		return done, kv.NewError(kv.StatusDiskLimit, "most members of range %d have no space for another range until uploads free some", s.rangeID)
+	}
 	state, err := s.prepareBoundaryChange(flushAheadTimeout, false)
 	if err == nil {
 		err = s.admitRecordCopy()

@@ -293,6 +293,7 @@ func (a hostAdapter) AdmitBacklog(_ keyspace.NodeID, _ int64, canWait bool) bool
 
 func (a hostAdapter) HasNarrowLink(nodeID keyspace.NodeID) bool { return nodeID == a.h.narrowLinkNode }
 
+func (hostAdapter) CanLeadInReserve() bool                      { return false }
 func (hostAdapter) ShouldTransferForSpace(keyspace.NodeID) bool { return true }
 
 func (hostAdapter) AdmitInherited(int64) bool { return false }

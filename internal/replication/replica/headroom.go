@@ -27,7 +27,8 @@ type refusedEntry struct {
 	since time.Time
 }
 
-// checkHeadroom admits a write if the leader and a live majority have disk space (I12). A leader that alone lacks it hands the range over.
+// checkHeadroom admits a write if the leader and a live majority have disk space (I12). A leader that alone lacks it hands the range over,
+// or uses the reserve in which it would store the write as a follower too.
 func (r *Replica) checkHeadroom(call *kv.Call) kv.Response {
 	if r.host.AreHealthy(r.group.GetMembers()) {
 		return kv.Response{}
@@ -37,16 +38,17 @@ func (r *Replica) checkHeadroom(call *kv.Call) kv.Response {
 	case hasQuorum && r.host.GetHeadroom(r.options.NodeID) == HeadroomNormal:
 		return kv.Response{}
 	case hasQuorum:
-		message := diskLimitMessage
 		for i := range descriptor.Replicas {
 			// The order rotates, which spreads the node's leaderships.
 			member := descriptor.Replicas[(i+int(r.rangeID%60))%len(descriptor.Replicas)]
 			if r.hasHeadroom(member) && r.host.ShouldTransferForSpace(member.NodeID) && r.TransferLeadership(member) {
-				message = leaderChangeMessage
-				break
+				return kv.Response{Status: kv.StatusRetry, Message: leaderChangeMessage}
 			}
 		}
-		return kv.Response{Status: kv.StatusRetry, Message: message}
+		if r.host.CanLeadInReserve() {
+			return kv.Response{}
+		}
+		return kv.Response{Status: kv.StatusRetry, Message: diskLimitMessage}
 	case call.IsAmbiguous && r.host.CanUseReserve() && descriptor.HasQuorum(r.canStoreWrites):
 		// It was probably admitted before a leader change, and a refusal would leave its outcome unknown.
 		return kv.Response{}

@@ -55,6 +55,8 @@ type NodeHealth interface {
 	IsFreeingSpace(nodeID keyspace.NodeID) bool
 	// ShouldTransferForSpace reports whether this node, which has no headroom, should pass leadership to one that has.
 	ShouldTransferForSpace(to keyspace.NodeID) bool
+	// CanLeadInReserve reports whether this node, which has no headroom, should admit the writes that a majority has headroom for.
+	CanLeadInReserve() bool
 	// ReportUpload reports that the replica has applied an upload, or the progress of one.
 	ReportUpload()
 	// IsConfirmed reports whether the local disk is known not to be behind what the voters saw of it (I11). Nil stands for any voters.

@@ -26,9 +26,10 @@ type Budget struct {
 	// These are the fields of Usage.
 	limit, capacity, backlogBytes, evictableBytes              atomic.Int64
 	admittedBytes, unappliedBytes, reservedBytes, refusedBytes atomic.Int64
-	// fileBytes and state are from the last MeasureUsage, which is too slow for each write.
-	fileBytes atomic.Int64
-	state     atomic.Uint32
+	// fileBytes, state and hasReserve are from the last MeasureUsage, which is too slow for each write.
+	fileBytes  atomic.Int64
+	state      atomic.Uint32
+	hasReserve atomic.Bool
 
 	shortages                       [OutOfSpace + 1]countdown
 	refusal, upload, bucketResponse countdown
@@ -71,8 +72,12 @@ func (b *Budget) MeasureUsage() Usage {
 	}
 	b.fileBytes.Store(usage.getTotalBytes())
 	b.state.Store(uint32(usage.GetState()))
+	b.hasReserve.Store(usage.hasReserve())
 	return usage
 }
+
+// HasReserve reports whether the node could still store writes as of the last MeasureUsage, with or without headroom.
+func (b *Budget) HasReserve() bool { return b.hasReserve.Load() }
 
 // GetState returns the state as of the last MeasureUsage.
 func (b *Budget) GetState() State { return State(b.state.Load()) }

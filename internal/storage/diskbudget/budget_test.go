@@ -93,7 +93,7 @@ func TestShortagesExpireIndependently(t *testing.T) {
 }
 
 func TestWALLimitFallsGradually(t *testing.T) {
-	for tableBytes, expectedLimit := range map[int64]int64{0: 125, 700: 125, 730: 110, 740: 100, 741: 99, 755: 85, 760: 80, 830: 10, 840: 0} {
+	for tableBytes, expectedLimit := range map[int64]int64{0: 125, 700: 125, 730: 110, 740: 100, 741: 99, 755: 85, 760: 31, 830: 10, 840: 0} {
 		usage := Usage{Limit: 1000, Files: Files{TableBytes: tableBytes, WALBytes: 100, ClosedWALBytes: 100}}
 		if limit := usage.GetWALLimit(); limit != expectedLimit {
 			t.Errorf("GetWALLimit with TableBytes %d returned %d, expected %d", tableBytes, limit, expectedLimit)

@@ -147,15 +147,22 @@ func (u *Usage) CanAdmitRetry() bool {
 	return u.GetState() != OutOfSpace && u.getRetainedBytes() < u.getShare(retainedLevel+margin)
 }
 
+func (u *Usage) hasReserve() bool {
+	return u.GetState() < Full && u.Shortage < AtLimit && u.getLastingBytes()-u.EvictableBytes < u.getShare(peakLevel-margin)
+}
+
 // GetWALLimit returns the freeable WAL bytes that the disk has space for. Near the peak level it falls by one byte
-// for each byte of other data, so that the priority of flushes grows with the excess. A node that still stores writes
-// keeps that allowance, since a limit of zero makes it flush every memtable for each segment.
+// for each byte of other data, so that the priority of flushes grows with the excess.
 func (u *Usage) GetWALLimit() int64 {
-	if u.GetState() >= Full || u.Shortage >= AtLimit {
+	state, limit := u.GetState(), u.Limit/8
+	if state >= Full || u.Shortage >= AtLimit {
 		return 0
+	} else if state == AtLimit {
+		// Tables are smaller than memtables. But writes still arrive, and a limit of zero would flush all for each segment.
+		limit /= 4
 	}
 	otherBytes := u.getPeakBytes() - u.GetFreeableWALBytes() + u.RefusedBytes
-	return min(u.Limit/8, max(u.getShare(peakLevel-margin)-otherBytes, 0))
+	return min(limit, max(u.getShare(peakLevel-margin)-otherBytes, 0))
 }
 
 // GetEvictionTarget returns how many bytes of uploaded tables must be evicted.
