@@ -32,6 +32,8 @@ const (
 	// maxStateRate bounds the responses per second that carry the system state, which changes with every join. Other nodes get it with their routes.
 	maxStateRate      = 32
 	maxBalancingPause = time.Minute
+	// nearlyFullShare of a node's backlog limit is above the backlog at which uploads begin early.
+	nearlyFullShare = 2.0 / 3
 )
 
 // coordinator is the placement state of one term of the system range.
@@ -70,6 +72,7 @@ type nodeRecord struct {
 	// noticedAt is when the coordinator first knew of the node.
 	noticedAt      time.Time
 	diskImpairedAt time.Time
+	nearlyFullAt   time.Time
 	// stalledSince begins an unbroken series of reports of a stalled disk, or is zero.
 	stalledSince time.Time
 	// hasLostLeader is set from a plan that finds that a range has left this leader by itself, until the next report.
@@ -253,6 +256,9 @@ func (c *coordinator) recordReport(request *reportRequest, state *system.State) 
 	}
 	if request.Load.IsDiskStalled || request.Load.IsAtDiskLimit {
 		node.diskImpairedAt = now
+	}
+	if float64(request.Load.BacklogBytes) > nearlyFullShare*float64(request.Load.BacklogLimit) {
+		node.nearlyFullAt = now
 	}
 	c.recordRoutes(request.Ranges)
 	for i := range request.Ranges {

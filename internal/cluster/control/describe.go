@@ -84,6 +84,7 @@ func (c *coordinator) describeMember(node system.Node, now time.Time, downTimeou
 		IsLive: now.Sub(record.reportedAt) < downTimeout, LivenessChangedAt: record.returnedAt, DiskImpairedAt: record.diskImpairedAt,
 		WithheldShare: float64(record.load.Degradation.WithheldShare), ShedShare: float64(record.load.ShedShare),
 		IsReportOutdated: record.hasLostLeader, Derating: record.capacity.GetDerating(), StalledSince: record.stalledSince,
+		IsAtDiskLimit: record.load.IsAtDiskLimit, NearlyFullAt: record.nearlyFullAt,
 	}
 	if !member.IsLive {
 		// The repair delay runs from the moment at which the node counts as down, so it is never shorter than downTimeout.

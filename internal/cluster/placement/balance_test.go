@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
-	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
 )
 
@@ -126,43 +125,56 @@ func TestDiskLimitDoesNotMakeLeadersFlap(t *testing.T) {
 	c.requireBalanced("leader count", countLeader, 0.05)
 }
 
-func TestRestartedNodeLeadsOnlyAfterCatchingUp(t *testing.T) {
+func TestNodesThatFillTogetherKeepAndRegainTheirLeaders(t *testing.T) {
 	c := newTestCluster(t, 3, 1, 300, 3)
-	c.setLive(false, 3)
 	c.runUntilSettled()
-	c.setLive(true, 3)
-	for i := range 100 {
-		c.Ranges[i].Stats.LaggingNodes = []keyspace.NodeID{3}
+	setFull := func(id keyspace.NodeID, isFull bool) {
+		c.getNode(id).IsImpaired, c.getNode(id).IsAtDiskLimit, c.getNode(id).DiskImpairedAt = isFull, isFull, c.Now
 	}
+	for i := range c.Nodes {
+		c.Nodes[i].NearlyFullAt = c.Now
+	}
+	setFull(1, true)
 	if operations := c.runPlan(); len(operations) != 0 {
-		t.Fatalf("a node that lags in a third of its ranges caused %+v", operations[0])
+		t.Fatalf("the first full node caused %+v", operations[0])
 	}
-	for i := range 100 {
-		c.Ranges[i].Stats.LaggingNodes = nil
+	for i := range c.Ranges {
+		c.Ranges[i].Leader = 3
 	}
+	c.getNode(1).IsImpaired = false
+	if c.runUntilSettled(); c.sumByNode(countLeader)[0] != 0 {
+		t.Fatalf("the leader counts are %v while node 1 frees space at its limit", c.sumByNode(countLeader))
+	}
+	setFull(1, false)
 	c.runUntilSettled()
 	c.requireBalanced("leader count", countLeader, 0.05)
 }
 
-// Node 3 is idle and current in two thirds of its ranges, while its peers carry the whole load.
-func TestKnownIssueRecoveringNodeDoesNotRelieveOverloadedPeers(t *testing.T) {
-	testcheck.ExpectTriggeredFailure(t, "the returned node gets no leadership", func(isLagging bool) bool {
-		c := newTestCluster(t, 3, 3, 300, 3)
-		c.setLive(false, 3)
-		c.runUntilSettled()
-		c.setLive(true, 3)
+// runPlan fails if a transfer goes to a member that lags.
+func TestReturnedNodeLeadsEachRangeOnceItIsCurrent(t *testing.T) {
+	c := newTestCluster(t, 3, 1, 300, 3)
+	c.setLive(false, 3)
+	c.runUntilSettled()
+	c.setLive(true, 3)
+	setCurrentCount := func(count int) {
 		for i := range c.Ranges[1:] {
-			stats := &c.Ranges[i+1].Stats
-			stats.Load = 2000
-			if isLagging && i%3 == 0 {
-				stats.LaggingNodes = []keyspace.NodeID{3}
+			if c.Ranges[i+1].Stats.LaggingNodes = nil; i >= count {
+				c.Ranges[i+1].Stats.LaggingNodes = []keyspace.NodeID{3}
 			}
 		}
-		c.runUntilSettled()
-		c.advanceTime(c.Settings.SplitDelay)
-		c.runUntilSettled()
-		return c.sumByNode(countLeader)[2] == 0
-	})
+	}
+	setCurrentCount(30)
+	if c.runUntilSettled(); c.sumByNode(countLeader)[2] != 30 {
+		t.Fatalf("the leader counts are %v, expected 30 for node 3", c.sumByNode(countLeader))
+	}
+	c.advanceTime(returnDuration)
+	setCurrentCount(150)
+	if operations := c.runPlan(); len(operations) != 0 {
+		t.Fatalf("a node that still lags in half of its ranges after returnDuration caused %+v", operations[0])
+	}
+	setCurrentCount(300)
+	c.runUntilSettled()
+	c.requireBalanced("leader count", countLeader, 0.05)
 }
 
 func TestBusyRegionSpreadsOverNodes(t *testing.T) {

@@ -36,6 +36,10 @@ type Node struct {
 	IsImpaired bool
 	// DiskImpairedAt is when the node last reported a stalled disk or one at its limit.
 	DiskImpairedAt time.Time
+	// IsAtDiskLimit is set while the node has no headroom, whether or not uploads are freeing space.
+	IsAtDiskLimit bool
+	// NearlyFullAt is when the node last reported a backlog that leaves it no lasting space.
+	NearlyFullAt time.Time
 	// StalledSince is when the disk stalled, or zero if it works.
 	StalledSince time.Time
 	// WithheldShare is the part of its usual leaderships that a node must not be given, during and after a degradation.

@@ -13,8 +13,8 @@ const maxTransferCount = 2048
 // mustShedLeaders reports whether the node should lead nothing.
 func (n *nodeModel) mustShedLeaders() bool { return n.State != system.NodeActive || n.IsImpaired }
 
-// isRecovering reports whether the node is still replaying what it missed, its disk was impaired a moment ago,
-// or it leads all that it may after a degradation. It then gets no new leadership, but keeps what it has.
+// isRecovering reports whether the node leads all that it may after a degradation or an overload, or lags for another
+// reason than its absence. It then gets no new leadership, but keeps what it has.
 func (n *nodeModel) isRecovering() bool {
 	if n.ShedShare > 0 && n.usage[dimensionLeaders] >= (1-n.ShedShare)*n.usage[dimensionReplicas] {
 		return true
@@ -24,8 +24,12 @@ func (n *nodeModel) isRecovering() bool {
 	if n.WithheldShare > 0 && n.usage[dimensionLeaders] >= leaderLimit {
 		return true
 	}
-	return n.wasDiskImpaired || n.IsReportOutdated ||
-		float64(n.laggingCount) > max(1, catchUpFraction*n.usage[dimensionReplicas])
+	return n.IsReportOutdated || !n.hasReturned && float64(n.laggingCount) > max(1, catchUpFraction*n.usage[dimensionReplicas])
+}
+
+// hasWorseDiskThan reports whether the node's disk was impaired a moment ago, unless it only filled together with that of leader.
+func (n *nodeModel) hasWorseDiskThan(leader *nodeModel) bool {
+	return n.wasDiskImpaired && (n.IsAtDiskLimit || !n.wasNearlyFull || !leader.wasNearlyFull)
 }
 
 // selectFollower returns the least utilized member of r that could lead it, or nil.
@@ -44,7 +48,7 @@ func (r *rangeModel) selectFollower(d dimension, isAcceptable func(*nodeModel) b
 
 // isWarmAndRecovered reports whether the member n may get the leadership of r although r has a usable leader.
 func (r *rangeModel) isWarmAndRecovered(n *nodeModel) bool {
-	return !n.isRecovering() && !slices.Contains(r.Stats.ColdNodes, n.ID)
+	return !n.isRecovering() && !n.hasWorseDiskThan(r.leader) && !slices.Contains(r.Stats.ColdNodes, n.ID)
 }
 
 // selectSuccessor returns the member that should take over from a leader that must step down, or nil.
@@ -66,8 +70,9 @@ func (m *model) shedLeaders() {
 		if !r.isReady() || !r.leader.mustShedLeaders() {
 			continue
 		}
-		// If most members are impaired, as in a long object storage outage, no leader can accept writes; the last healthy node would only collect all ranges.
-		if members := r.copyset.members; r.leader.State == system.NodeActive && 2*members.countNodes(func(n *nodeModel) bool { return n.IsImpaired }) > len(members) {
+		// If most members are impaired or about to be, as in a long object storage outage, the last healthy node would only collect all ranges.
+		isImpaired := func(n *nodeModel) bool { return n.IsImpaired || r.leader.IsAtDiskLimit && n.wasNearlyFull }
+		if members := r.copyset.members; r.leader.State == system.NodeActive && 2*members.countNodes(isImpaired) > len(members) {
 			continue
 		}
 		if successor := r.selectSuccessor(); successor != nil {

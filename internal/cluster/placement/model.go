@@ -21,6 +21,8 @@ const (
 
 	// catchUpFraction is the share of its replicas that must lag for a node to count as catching up.
 	catchUpFraction = 0.05
+	// returnDuration is how long after its return a node's lag counts as the result of its absence, and not of a fault.
+	returnDuration = 5 * time.Minute
 	// diskRecoveryTime keeps thousands of leaderships from following a disk in and out of its limit.
 	diskRecoveryTime = 30 * time.Second
 )
@@ -57,13 +59,15 @@ type nodeModel struct {
 	// mustEvacuate is set if the node's replicas must be rebuilt elsewhere.
 	mustEvacuate bool
 	// isReceiver caches CanReceive.
-	isReceiver      bool
-	wasDiskImpaired bool
-	laggingCount    int
-	mergeCount      int
-	usage           [dimensionCount]float64
-	copysets        []*copyset
-	peers           nodeSet
+	isReceiver bool
+	// wasDiskImpaired and wasNearlyFull cover diskRecoveryTime, and hasReturned returnDuration.
+	wasDiskImpaired, wasNearlyFull, hasReturned bool
+
+	laggingCount int
+	mergeCount   int
+	usage        [dimensionCount]float64
+	copysets     []*copyset
+	peers        nodeSet
 	// movePeers holds the nodes that share a range with this one during running and planned moves.
 	movePeers          nodeSet
 	hasLastingOverload bool
@@ -123,7 +127,10 @@ func (m *model) addNodes() {
 			zonesByName[node.Zone] = zone
 			m.zones = append(m.zones, zone)
 		}
-		n := &nodeModel{Node: node, zone: zone, isReceiver: node.CanReceive(), wasDiskImpaired: m.Now.Sub(node.DiskImpairedAt) < diskRecoveryTime}
+		n := &nodeModel{
+			Node: node, zone: zone, isReceiver: node.CanReceive(), hasReturned: m.Now.Sub(node.LivenessChangedAt) < returnDuration,
+			wasDiskImpaired: m.Now.Sub(node.DiskImpairedAt) < diskRecoveryTime, wasNearlyFull: m.Now.Sub(node.NearlyFullAt) < diskRecoveryTime,
+		}
 		m.nodes = append(m.nodes, n)
 		m.nodesByID[n.ID] = n
 		if n.isReceiver {
