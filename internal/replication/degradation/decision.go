@@ -96,7 +96,7 @@ func compareReports(cause Cause, self, peer *Report) (delay, peerDelay Milliseco
 	switch cause {
 	case CauseCPU:
 		delay, peerDelay = selectDelay(self.CPU), peer.CPU.High
-		isOverloaded := float64(self.RequestRate) > max(maxLoadFactor*float64(peer.RequestRate), minLoadRate)
+		isOverloaded := self.isStarting || float64(self.RequestRate) > max(maxLoadFactor*float64(peer.RequestRate), minLoadRate)
 		isOutlier = delay >= minCPUDelay && (!isOverloaded || self.isPausing)
 	case CauseDisk:
 		delay, peerDelay = selectDelay(self.Disk), peer.Disk.High

@@ -46,6 +46,8 @@ type Sample struct {
 	// RecentSyncLatency falls with each faster sync.
 	RecentSyncLatency time.Duration
 	Links             []Link
+	// IsStarting is set from the start until the node holds the writes that it missed.
+	IsStarting bool
 	// The rest are totals since the start. CPUTime is divided by the number of cores.
 	CPUTime                                               time.Duration
 	RequestCount, BucketRequestCount, BucketResponseCount uint64
@@ -110,6 +112,9 @@ func (m *monitor) runLoop() {
 		lateness := m.sleepUntilTick()
 		now := m.Scheduler.Now()
 		sample := m.TakeSample()
+		if m.previous.IsStarting && !sample.IsStarting {
+			m.discardHistory()
+		}
 		m.recordDelays(&sample, lateness)
 		m.recordStalls(&sample, lateness)
 		m.recordRates(&sample, max(now.Sub(previousTime), tickInterval))
@@ -118,6 +123,13 @@ func (m *monitor) runLoop() {
 		m.shedIfDue()
 		previousTime = now
 	}
+}
+
+// discardHistory follows the catch-up, whose delays say nothing about the node's future. A fault that lasts is found again within a second.
+func (m *monitor) discardHistory() {
+	m.cpu, m.disk, m.tracker = window{}, window{}, tracker{}
+	m.cpuStalls, m.diskStalls, m.networkStalls = stallDetector{}, stallDetector{}, stallDetector{}
+	clear(m.links)
 }
 
 // sleepUntilTick returns the longest lateness of its timers. A stopped process reads no request, so only timers reveal
@@ -212,8 +224,8 @@ func (m *monitor) updateVerdict() {
 	median, sporadic := selectMedian(m.linkDelays), summarizeSporadicDelay(m.linkWindows)
 	report := Report{
 		CPU: m.cpuStalls.raiseDelay(m.cpu.summarizeSamples()), Disk: m.diskStalls.raiseDelay(m.disk.summarizeSamples()),
-		Network:    m.networkStalls.raiseDelay(Delay{Typical: max(median.Typical, sporadic.Typical), High: max(median.High, sporadic.High)}),
-		isPausing:  m.cpuStalls.summary.Typical > 0,
+		Network:   m.networkStalls.raiseDelay(Delay{Typical: max(median.Typical, sporadic.Typical), High: max(median.High, sporadic.High)}),
+		isPausing: m.cpuStalls.summary.Typical > 0, isStarting: m.previous.IsStarting,
 		CPUPercent: uint8(100 * m.cpuShare), RequestRate: uint32(m.requestRate),
 		BucketSilence: m.bucket.getSilence(), IsBucketResponsive: m.bucket.isResponsive(), Verdict: m.verdict,
 		SyncLatency: toMilliseconds(max(m.previous.SyncLatency, m.previous.RecentSyncLatency)),

@@ -119,4 +119,6 @@ type Report struct {
 
 	// isPausing is set in a node's own report while its process stops repeatedly, which no load explains. It is not sent.
 	isPausing bool
+	// isStarting is Sample.IsStarting. It is not sent either.
+	isStarting bool
 }

@@ -17,9 +17,15 @@ const maxCatchUpSendDelay = 5 * time.Millisecond
 // minQueueingDelay is a round trip that distance does not explain.
 const minQueueingDelay degradation.Milliseconds = 500
 
+// A receiver's queue delay of catchUpDelay halves the rate of its backlog, since the ranges that it leads wait behind
+// those entries. maxCatchUpSlowdown lets the catch-up end on a node that stays busy.
+const catchUpDelay, maxCatchUpSlowdown = 10 * time.Millisecond, 8
+
 // deferredAppends spreads a worker's appends to members that are behind over time, so that the node sends them within snapshot_rate.
 type deferredAppends struct {
 	limiter admission.RateLimiter
+	// receiverDelay is the High queue delay of the node that got the last append.
+	receiverDelay time.Duration
 	// waiting holds the replicas with a deferred append, oldest first.
 	waiting []*hostedReplica
 	// hasWaiting tells the other workers that waiting is not empty.
@@ -64,13 +70,21 @@ func (s *hostedReplica) AdmitBacklog(to keyspace.NodeID, byteCount int64, canWai
 		}
 		return false
 	}
-	w.backlog.limiter.AddCost(w.now, m.getTransferDuration(byteCount*w.countBacklogSenders()))
+	w.backlog.receiverDelay = m.getNodeHealth(to).QueueDelay.High
+	w.backlog.limiter.AddCost(w.now, w.getBacklogDuration(byteCount))
 	return true
+}
+
+// getBacklogDuration returns the time over which the worker spreads byteCount bytes of backlog.
+func (w *worker) getBacklogDuration(byteCount int64) time.Duration {
+	delayRatio := float64(w.backlog.receiverDelay) / float64(catchUpDelay)
+	slowdown := min(1+delayRatio*delayRatio, maxCatchUpSlowdown)
+	return time.Duration(slowdown * float64(w.manager.getTransferDuration(byteCount*w.countBacklogSenders())))
 }
 
 func (s *hostedReplica) CreditBacklog(byteCount int64) {
 	w := s.worker
-	w.backlog.limiter.AddCost(w.now, -w.manager.getTransferDuration(byteCount*w.countBacklogSenders()))
+	w.backlog.limiter.AddCost(w.now, -w.getBacklogDuration(byteCount))
 }
 
 // resumeBacklogs lets waiting replicas send for as long as the allowance lasts.

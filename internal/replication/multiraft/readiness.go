@@ -16,7 +16,9 @@ import (
 const (
 	// lagPollInterval is short because a rolling restart waits for the answer, and long against the visit of a peer's replicas.
 	lagPollInterval = 200 * time.Millisecond
-	lagCallTimeout  = 2 * time.Second
+	// lagPollIntervalPerRange lengthens it, up to lagCallTimeout, while the end is far: a long answer loads a busy peer.
+	lagPollIntervalPerRange = 500 * time.Microsecond
+	lagCallTimeout          = 2 * time.Second
 )
 
 // replicaLag is a leader's view of a voter that lacks committed entries.
@@ -125,9 +127,10 @@ func (m *Manager) awaitCatchUpWithPeer(peerID keyspace.NodeID) {
 				targets[lag.RangeID] = lag.Applied
 			}
 		}
-		if !slices.ContainsFunc(lags, func(lag replicaLag) bool { return lag.Match < targets[lag.RangeID] }) {
+		if lags = slices.DeleteFunc(lags, func(lag replicaLag) bool { return lag.Match >= targets[lag.RangeID] }); len(lags) == 0 {
 			return
 		}
+		m.Scheduler.Sleep(max(min(time.Duration(len(lags))*lagPollIntervalPerRange, lagCallTimeout)-lagPollInterval, 0))
 	}
 }
 
