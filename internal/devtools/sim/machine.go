@@ -80,6 +80,9 @@ func (m *machine) runNode(process *sched.Process) error {
 	c, network := m.cluster, socket{m.host, process}
 	tuning := c.scenario.Tuning
 	tuning.Raft.InspectView = (&hotListChecker{machine: m, hotTables: map[hotTableID][]tableEntry{}}).inspectView
+	if c.scenario.HasPacedRounds {
+		tuning.Raft.GetRoundPeriod = func() time.Duration { return drawItem(process.Random(), 0, time.Millisecond/2, 2*time.Millisecond) }
+	}
 	started, err := node.Start(
 		node.Config{
 			Address: m.address, Join: c.listAddresses(), MemoryLimit: c.scenario.MemoryLimit, DiskLimit: cmp.Or(m.diskLimit, c.scenario.DiskLimit),

@@ -37,6 +37,9 @@ var plantedBugs = []struct {
 	{"acknowledge a frame before its sync", []sourceEdit{
 		{"replication/multiraft/stream_receive.go", "w.current.outbox.addStreamMessage(", "w.outbox.addStreamMessage("},
 	}},
+	{"a paced round releases its own acknowledgements", []sourceEdit{
+		{"replication/multiraft/worker.go", "w.submitOutput(&w.outbox, hasRecord)", "if w.submitOutput(&w.outbox, hasRecord); w.round.period != 0 { w.submitOutput(&w.current.outbox, false) }"},
+	}},
 	{"count the leader's frame before its sync", []sourceEdit{
 		{"replication/multiraft/stream_send.go", "w.current.frames = append(w.current.frames, frame.sent)", "sender.window.recordSync(frame.sent)"},
 	}},

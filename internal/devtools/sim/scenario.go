@@ -40,6 +40,8 @@ type scenario struct {
 
 	FaultPhaseDuration, MaxFaultPause time.Duration
 	Faults                            []string
+	// HasPacedRounds gives each node the rounds of a changing heavy load, since simulated tasks use no CPU.
+	HasPacedRounds bool
 	// HasBootstrapFaults starts the faults before the other nodes have joined.
 	HasBootstrapFaults bool
 	// ClusterVersion is the initial active version. A previous one is finalized during the faults.
@@ -83,6 +85,7 @@ func drawScenario(random *rand.Rand) scenario {
 	// A further draw would change the schedule of every regression seed.
 	s.UncertainKeys = []recovery.UncertainKeysChoice{recovery.KeepUncertainKeys, recovery.DropUncertainKeys}[s.ClientCount%2]
 	s.HasImports = s.Settings.RecoveryPoints == 2
+	s.HasPacedRounds = s.NetworkLatency%3 == 0
 	s.HasFeeds = s.FaultPhaseDuration%3 == 0
 	if s.DiskLimit == 0 && s.MaxFaultPause%10 == 0 {
 		s.slowBackfills()

@@ -267,6 +267,7 @@ func (s *hostedReplica) recordPersisted(firstIndex keyspace.LogIndex) {
 		s.tail.addMark(tailMark{firstIndex, w.minRecordSequence}, s.replica.GetApplied().Index)
 	}
 	s.lastPersistStamp = w.getStamp()
+	w.updateCount++
 }
 
 func (s *hostedReplica) AwaitSync(token replica.SyncToken) {

@@ -41,6 +41,8 @@ type Manager struct {
 	replicaOptions replica.Options
 	metrics        *metrics
 	workers        []*worker
+	roundClock     roundClock
+	roundOutput    roundOutput
 	log            *wal.Log
 	engine         *engine.Store
 	peers          *peer.Manager

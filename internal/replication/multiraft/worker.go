@@ -53,6 +53,10 @@ type worker struct {
 	// queuedMessageBytes counts messages from their arrival until they are handled.
 	queuedMessageBytes atomic.Int64
 
+	// publishedUpdateCount is updateCount as of the last batch.
+	publishedUpdateCount atomic.Int64
+	round                pacedRound
+
 	inboxMutex sync.Mutex
 	inbox      inbox
 
@@ -85,6 +89,8 @@ type worker struct {
 	admitter                      diskbudget.Admitter
 	// logGrowth is the change of the replicas' unapplied bytes that the budget does not know yet.
 	logGrowth int64
+	// updateCount counts the replicas' parts of WAL records.
+	updateCount int64
 	// completed holds the calls that have a response, until their Completers are told.
 	completed []*kv.Call
 	timer     callTimer
@@ -134,27 +140,30 @@ func (w *worker) runLocked(run func()) {
 func (w *worker) runLoop() {
 	var events inbox
 	for {
+		startTime := w.beginRound()
 		w.inboxMutex.Lock()
 		events, w.inbox = w.inbox, events
 		w.inboxMutex.Unlock()
-		wakeAt := w.processEvents(events)
+		wakeAt := w.processEvents(events, startTime)
 		w.queuedMessageBytes.Add(-int64(len(events.messageData)))
 		clear(events.calls)
 		events = inbox{calls: events.calls[:0], messages: events.messages[:0], messageData: bytepool.Reset(events.messageData)}
+		w.endRound(startTime)
 		w.signal.Wait(wakeAt)
 	}
 }
 
 // processEvents runs one or more batches. It returns the result of the last batch.
-func (w *worker) processEvents(events inbox) (wakeAt time.Time) {
-	scheduler := w.manager.Scheduler
-	startTime := scheduler.Now()
+func (w *worker) processEvents(events inbox, startTime time.Time) (wakeAt time.Time) {
+	m := w.manager
 	if !events.queuedAt.IsZero() {
-		w.manager.Admission.ObserveQueueDelay(startTime, startTime.Sub(events.queuedAt))
+		// The pause between paced rounds is no sign of a lack of CPU.
+		m.Admission.ObserveQueueDelay(startTime, min(startTime.Sub(events.queuedAt), startTime.Sub(w.round.pauseEnd).Abs()))
 	}
 	for wakeAt = w.processBatch(events.takeBatch()); !events.isEmpty(); wakeAt = w.processBatch(events.takeBatch()) {
+		m.releaseRoundOutput(w.round.periodStart.Load())
 		// The WAL writer and the senders that the batch woke are queued behind this task.
-		scheduler.Yield()
+		m.Scheduler.Yield()
 	}
 	return wakeAt
 }
@@ -187,6 +196,11 @@ func (w *worker) processBatch(events inbox) time.Time {
 	w.deliverCalls(events.calls, events.queuedAt)
 	w.tickReplicas()
 	w.resumeBacklogs()
+	if w.round.period != 0 {
+		// The previous round's sync may have ended meanwhile. Its acknowledgements would otherwise wait for another period.
+		w.releaseSyncedBatches()
+		w.deliverResponses()
+	}
 	w.finishEvents()
 	w.submitBatch()
 	if len(w.backlog.waiting) > 0 {
@@ -286,11 +300,13 @@ func (w *worker) submitBatch() {
 	if hasWaiters {
 		w.awaitsSync.Store(true)
 	}
-	if len(w.record) > 0 {
-		w.lastSequence = m.log.Append(w.record)
+	hasRecord := len(w.record) > 0
+	if hasRecord {
+		w.lastSequence = m.log.BufferRecord(w.record)
 		w.record = bytepool.Reset(w.record)
+		w.publishedUpdateCount.Store(w.updateCount)
 	}
-	w.outbox.sendAll(m.peers)
+	w.submitOutput(&w.outbox, hasRecord)
 	w.admitter.SettleBatch(w.logGrowth)
 	w.logGrowth = 0
 	if !hasWaiters {
@@ -313,13 +329,13 @@ func (w *worker) releaseSyncedBatches() {
 	const maxSpareCount = 256
 	syncedSequence := w.manager.log.GetSyncedSequence()
 	if len(w.unsynced) > 0 && w.unsynced[0].sequence <= syncedSequence {
-		w.manager.Admission.ObserveSyncLatency(w.now, w.now.Sub(w.unsynced[0].submittedAt))
+		w.manager.Admission.ObserveSyncLatency(w.now, w.now.Sub(w.unsynced[0].submittedAt)-w.round.period)
 		w.timer.observeSync(w.unsynced[0].submittedAt, w.now)
 	}
 	for len(w.unsynced) > 0 && w.unsynced[0].sequence <= syncedSequence {
 		batch := w.unsynced[0]
 		w.unsynced = slices.Delete(w.unsynced, 0, 1)
-		batch.outbox.sendAll(w.manager.peers)
+		w.submitOutput(&batch.outbox, false)
 		w.deliverSyncs(batch.waiters)
 		clear(batch.waiters)
 		for _, frame := range batch.frames {
