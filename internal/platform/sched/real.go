@@ -120,6 +120,13 @@ func (s *realSignal) Notify() {
 }
 
 func (s *realSignal) Wait(deadline time.Time) bool {
+	// These two cases of a permanent scheduler need neither the timer nor a select.
+	if s.stopped == nil && deadline.IsZero() {
+		<-s.isSet
+		return true
+	} else if s.stopped == nil && s.takeNotification() {
+		return true
+	}
 	var expired <-chan time.Time
 	if !deadline.IsZero() {
 		if s.timer == nil {

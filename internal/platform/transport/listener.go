@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -114,7 +113,7 @@ func (l *ClientListener) serveConnection(connection net.Conn) {
 	if err == nil && l.isPeerAllowed(connection) && AdmitConnection(connection, true) {
 		receiver := &addresseeMonitor{Receiver: l.receiver, connection: connection}
 		// Every error ends the connection, which the sender reports.
-		_ = receiveFrames(bufio.NewReaderSize(delayAcknowledgements(connection, replayed), readBufferBytes), receiver)
+		_ = receiveFrames(delayAcknowledgements(connection, replayed), receiver)
 	}
 }
 

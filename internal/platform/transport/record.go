@@ -1,9 +1,11 @@
 package transport
 
 import (
+	"bufio"
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
 
@@ -64,7 +66,8 @@ func appendCompressed(output, records []byte) []byte {
 }
 
 // receiveFrames decodes a peer connection from its start until it fails.
-func receiveFrames(reader io.Reader, receiver Receiver) error {
+func receiveFrames(source io.Reader, receiver Receiver) error {
+	reader := bufio.NewReaderSize(source, readBufferBytes)
 	buffer := make([]byte, len(preamble))
 	if _, err := io.ReadFull(reader, buffer); err != nil {
 		return err
@@ -72,7 +75,7 @@ func receiveFrames(reader io.Reader, receiver Receiver) error {
 	if string(buffer) != preamble {
 		return fmt.Errorf("connection preamble is %q, expected %q", buffer, preamble)
 	}
-	var record, decoded []byte
+	var copied, decoded []byte
 	for {
 		if _, err := io.ReadFull(reader, buffer[:lengthSize]); err != nil {
 			return err
@@ -82,21 +85,34 @@ func receiveFrames(reader io.Reader, receiver Receiver) error {
 		if recordSize > MaxFrameSize {
 			return fmt.Errorf("record size %d exceeds the limit of %d bytes", recordSize, MaxFrameSize)
 		}
-		for len(record) < recordSize {
-			offset, length := len(record), min(recordSize-len(record), allocationStepBytes)
-			record = bytepool.Grow(record, length)[:offset+length]
-			if _, err := io.ReadFull(reader, record[offset:]); err != nil {
-				return err
-			}
+		record, err := readRecord(reader, recordSize, &copied)
+		if err != nil {
+			return err
 		}
-		var err error
 		if lengthField&compressedFlag == 0 {
 			receiver.HandleFrame(record)
 		} else if decoded, err = deliverBlock(decoded, record, receiver); err != nil {
 			return err
 		}
-		record, decoded = bytepool.Reset(record), bytepool.Reset(decoded)
+		copied, decoded = bytepool.Reset(copied), bytepool.Reset(decoded)
 	}
+}
+
+// readRecord returns the next size bytes, which are valid until the next read. It appends them to the empty buffer unless reader has them all.
+func readRecord(reader *bufio.Reader, size int, buffer *[]byte) ([]byte, error) {
+	if size <= reader.Buffered() {
+		record, _ := reader.Peek(size)
+		_, err := reader.Discard(size)
+		return slices.Clip(record), err
+	}
+	for len(*buffer) < size {
+		offset, length := len(*buffer), min(size-len(*buffer), allocationStepBytes)
+		*buffer = bytepool.Grow(*buffer, length)[:offset+length]
+		if _, err := io.ReadFull(reader, (*buffer)[offset:]); err != nil {
+			return nil, err
+		}
+	}
+	return *buffer, nil
 }
 
 // deliverBlock decodes block into the empty buffer, which it returns, and delivers its frames.

@@ -99,6 +99,7 @@ type Log struct {
 	erasedCount                   atomic.Int32
 	syncedSequence                atomic.Uint64
 	allocatedBytes, unsyncedBytes atomic.Int64
+	closedBytes                   atomic.Int64
 	segmentSize, recyclingLimit   atomic.Int64
 
 	mutex        sync.Mutex
@@ -279,6 +280,7 @@ func (l *Log) TruncateBefore(sequence Sequence) {
 	defer l.mutex.Unlock()
 	for len(l.closed) > 0 && l.closed[0].nextSequence <= sequence {
 		l.retainedSequence = l.closed[0].nextSequence
+		l.closedBytes.Add(-l.closed[0].fileSize)
 		l.truncated, l.closed = append(l.truncated, l.closed[0]), l.closed[1:]
 		l.writerSignal.Notify()
 		l.maintenanceSignal.Notify()
@@ -296,14 +298,7 @@ func (l *Log) GetOldestSegmentEnd() (Sequence, bool) {
 }
 
 // GetClosedBytes returns the size of the closed segments, which is what TruncateBefore can release.
-func (l *Log) GetClosedBytes() (total int64) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, s := range l.closed {
-		total += s.fileSize
-	}
-	return total
-}
+func (l *Log) GetClosedBytes() int64 { return l.closedBytes.Load() }
 
 // GetAllocatedBytes returns the size of all segment files. A fully truncated log keeps MaxSpareCount+2 of them, or its recycling limit.
 func (l *Log) GetAllocatedBytes() int64 { return l.allocatedBytes.Load() }

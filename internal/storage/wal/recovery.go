@@ -23,6 +23,7 @@ func (l *Log) recoverSegments(numbers []segmentNumber, replay ReplayFunc) error 
 		}
 		l.closed, next = append(l.closed, s), s.nextSequence
 		l.allocatedBytes.Add(s.fileSize)
+		l.closedBytes.Add(s.fileSize)
 	}
 	l.lastSequence = next - 1
 	l.syncedSequence.Store(uint64(l.lastSequence))

@@ -128,6 +128,7 @@ func (w *writer) rotateIfFull() {
 	if next != nil {
 		w.active.nextSequence = l.GetSyncedSequence() + 1
 		next.firstSequence = w.active.nextSequence
+		l.closedBytes.Add(w.active.fileSize)
 		l.closed, l.active, l.prepared = append(l.closed, w.active), next, nil
 	}
 	l.mutex.Unlock()
