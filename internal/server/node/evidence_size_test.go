@@ -61,26 +61,20 @@ func TestPowerLossAddsFewBytesToRestart(t *testing.T) {
 
 // A save of the floors takes several syncs, so one for each answer would delay the confirmation in proportion to the peers.
 func TestAnswersOfManyPeersShareSaves(t *testing.T) {
-	const nodeCount, syncLatency, maxAddedSyncCount = 18, 50 * time.Millisecond, 15
+	const nodeCount, syncLatency = 18, 100 * time.Millisecond
 	nodetest.Run(t, nodetest.Options{NodeCount: nodeCount}, func(c *nodetest.Cluster) {
 		splitRanges(c, 150)
-		for _, member := range c.Nodes {
-			c.SetSyncLatency(member, syncLatency)
+		member := c.Nodes[nodeCount-1]
+		c.CutPower(member)
+		c.SetSyncLatency(member, syncLatency)
+		c.StartNode(member)
+		c.WaitUntil("the node has started", func() bool { return member.Node != nil && member.GetHost() != nil })
+		startTime := c.Now()
+		c.WaitUntil("the disk is confirmed", func() bool { return !member.GetHost().GetNodeLoad().IsUnconfirmed })
+		if syncCount := c.Now().Sub(startTime) / syncLatency; syncCount >= nodeCount {
+			t.Errorf("the confirmation took as long as %d syncs, expected fewer than one for each of %d nodes", syncCount, nodeCount)
 		}
-		measureRestart := func(stopNode func(*nodetest.Member)) time.Duration {
-			restartAllNodes(c, stopNode)
-			startTime := c.Now()
-			c.WaitUntil("all nodes are ready", func() bool {
-				return !slices.ContainsFunc(c.Nodes, func(member *nodetest.Member) bool { return !member.IsReady() })
-			})
-			return c.Now().Sub(startTime)
-		}
-		crashDuration := measureRestart(c.KillNode)
-		c.Sleep(10 * time.Second)
-		duration := measureRestart(c.CutPower)
-		if duration > crashDuration+maxAddedSyncCount*syncLatency {
-			t.Errorf("the nodes are ready %s after a power loss and %s after a crash, expected at most %d more syncs of %s", duration, crashDuration, maxAddedSyncCount, syncLatency)
-		}
+		c.RequireContents()
 	})
 }
 
