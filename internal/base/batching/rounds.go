@@ -2,23 +2,21 @@ package batching
 
 import "time"
 
-// minUpdateRate is the number of log updates per second below which a worker has too few events to share a round.
-// A lone caller stays far below it, whatever background jobs add to the CPU usage.
-const minUpdateRate = 32_000
-
-// roundPeriods is in descending order. Each period is a multiple of the next, so nodes with different ones still share round boundaries.
-var roundPeriods = [...]struct {
-	minCPUShare float64
-	period      time.Duration
-}{{0.85, 2 * time.Millisecond}, {0.7, time.Millisecond}, {0.5, time.Millisecond / 2}}
+const (
+	// roundPeriod adds about 4 ms to a put. Half of it saves no CPU on four cores, and twice as much saves little more.
+	roundPeriod = time.Millisecond
+	// minPacedCPUShare is the usage below which a node has no need for the CPU time that paced rounds save.
+	minPacedCPUShare = 0.78
+	// minUpdateRate is the number of log updates per second below which a worker has too few events to share a round.
+	// A lone caller stays far below it, whatever background jobs add to the CPU usage.
+	minUpdateRate = 32_000
+)
 
 // ComputeRoundPeriod returns the time between the rounds of workers that each log updateRate updates per second,
 // on a node that uses cpuShare of its cores. Zero means that each event starts a round (journal/paced-rounds.md).
 func ComputeRoundPeriod(updateRate, cpuShare float64) time.Duration {
-	for _, step := range roundPeriods {
-		if updateRate >= minUpdateRate && cpuShare >= step.minCPUShare {
-			return step.period
-		}
+	if updateRate < minUpdateRate || cpuShare < minPacedCPUShare {
+		return 0
 	}
-	return 0
+	return roundPeriod
 }

@@ -12,9 +12,8 @@ func TestRoundsArePacedOnlyWithManyUpdatesAndLittleSpareCPU(t *testing.T) {
 		expected             time.Duration
 	}{
 		{"a lone caller beside a background job", 5000, 1, 0},
-		{"a node with idle cores", 200_000, 0.4, 0},
-		{"a busy node", 100_000, 0.6, time.Millisecond / 2},
-		{"a saturated node", 100_000, 1, 2 * time.Millisecond},
+		{"a node with idle cores", 200_000, 0.7, 0},
+		{"a saturated node", 100_000, 0.9, time.Millisecond},
 	} {
 		if actual := ComputeRoundPeriod(test.updateRate, test.cpuShare); actual != test.expected {
 			t.Errorf("%s has a period of %v, expected %v", test.name, actual, test.expected)
