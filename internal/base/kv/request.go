@@ -123,6 +123,8 @@ type Call struct {
 	Tag uint64
 	// Memory, unless it is nil, bounds the memory of a get or scan.
 	Memory ResponseMemory
+	// Batch, unless it is nil, has the puts for which the call stands.
+	Batch  *PutBatch
 	Timing CallTiming
 }
 

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/curlew-grid/tierkv/internal/base/codec"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
@@ -65,4 +66,32 @@ func (c *FrameContext) ReadRequest(reader *codec.Reader, request *Request) (tag 
 		request.Deadline = c.deadline
 	}
 	return tag
+}
+
+// ReadBatchedPut appends the next request to batch if it is a small, valid compact put with the batch's client, stamp and deadline.
+// Otherwise it reads nothing.
+func (c *FrameContext) ReadBatchedPut(reader *codec.Reader, batch *PutBatch) (isRead bool) {
+	shared := &batch.Call.Request
+	if len(batch.Puts) == 0 {
+		shared.ID.Client, shared.DeduplicationTime, shared.Deadline = c.nextID.Client, c.stamp, c.deadline
+	}
+	if !c.hasWrite || shared.ID.Client != c.nextID.Client || shared.DeduplicationTime != c.stamp || shared.Deadline != c.deadline {
+		return false
+	}
+	record := codec.NewReader(reader.GetRemaining())
+	tag := record.ReadUvarint()
+	if record.ReadUint8() != compactPutKind || tag > math.MaxUint32 {
+		return false
+	}
+	rangeID := keyspace.RangeID(record.ReadUvarint())
+	key, value := record.ReadBytesPair()
+	if record.GetError() != nil || len(key) == 0 || len(key)+len(value) > MaxBatchedPutSize {
+		return false
+	}
+	reader.ReadFixed(uint64(len(reader.GetRemaining()) - len(record.GetRemaining())))
+	batch.Puts = append(batch.Puts, Put{})
+	put := &batch.Puts[len(batch.Puts)-1]
+	put.RangeID, put.Sequence, put.Key, put.Value, put.Tag = rangeID, c.nextID.Sequence, key, value, uint32(tag)
+	c.nextID.Sequence++
+	return true
 }

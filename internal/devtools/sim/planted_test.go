@@ -56,6 +56,16 @@ var plantedBugs = []struct {
 	{"acknowledge a frame without its entry during a split", []sourceEdit{
 		{"replication/replica/stream.go", "if !r.isSteady(a) ||", "if r.boundaryChange != nil && r.isSteady(a) { return r.group.GetStatus().Vote, true }; if !r.isSteady(a) ||"},
 	}},
+	{"acknowledge a batched put that had no effect", []sourceEdit{
+		{"replication/replica/put_batch.go", "case kv.StatusOK:", "case kv.StatusOK, kv.StatusRetry, kv.StatusStampExpired:"},
+		{"replication/replica/put_batch.go", "r.host.RedirectCall(r.host.DetachPut(write, []byte(r.state.Descriptor.Span.End)))", "r.host.AcknowledgePut(write)"},
+	}},
+	{"propose a batched put of a latched key", []sourceEdit{
+		{"replication/replica/put_batch.go", "r.findLatch(call.Key) != nil", "false"},
+	}},
+	{"give a batch's puts one ID", []sourceEdit{
+		{"base/kv/wire_compact.go", "c.nextID.Sequence++", ""},
+	}},
 	{"reuse frame IDs after a restart", []sourceEdit{
 		{"replication/multiraft/worker.go", "stream.FrameID(m.Scheduler.Random().Uint64())", "stream.FrameID(index)<<32 + stream.FrameID(m.NodeID)<<40"},
 	}},

@@ -28,6 +28,8 @@ type RequestRecorder struct {
 	bucketCounts       [ClassCount][len(Histogram{})]atomic.Uint64
 	latencyNanoseconds [ClassCount]atomic.Uint64
 	failureCounts      [len(failureReasons)]atomic.Uint64
+	// batchedPutCount counts the puts of batches, all of which are timed.
+	batchedPutCount atomic.Uint64
 }
 
 type sampler struct {
@@ -53,7 +55,10 @@ func (r *RequestRecorder) ObserveCalls(calls []*kv.Call) {
 		cursor.next = cursor.first
 	}
 	for _, call := range calls {
-		if int(call.Kind) < len(cursors) && operationNames[call.Kind] != "" {
+		if batch := call.Batch; batch != nil {
+			r.batchedPutCount.Add(uint64(len(batch.Puts)))
+			batch.Completer = &timedPuts{recorder: r, completer: batch.Completer, startTime: r.scheduler.Now()}
+		} else if int(call.Kind) < len(cursors) && operationNames[call.Kind] != "" {
 			cursor := &cursors[call.Kind]
 			if cursor.next++; cursor.next&cursor.periodMask == 0 {
 				cursor.periodMask = r.sampleCall(call, cursor.periodMask)
@@ -69,14 +74,18 @@ func (r *RequestRecorder) ObserveCalls(calls []*kv.Call) {
 
 // sampleCall returns the mask for the following calls.
 func (r *RequestRecorder) sampleCall(call *kv.Call, periodMask uint64) uint64 {
-	sampled := sampledCalls.Get().(*sampledCall)
-	*sampled = sampledCall{recorder: r, completer: call.Completer, startTime: r.scheduler.Now(), weight: periodMask + 1}
-	call.Completer = sampled
+	r.timeCall(call, r.scheduler.Now(), periodMask+1)
 	if s := &r.samplers[call.Kind]; s.sampleCount.Add(1)%sampleBudget == 0 {
 		periodMask = 2*periodMask + 1
 		s.periodMask.Store(periodMask)
 	}
 	return periodMask
+}
+
+func (r *RequestRecorder) timeCall(call *kv.Call, startTime time.Time, weight uint64) {
+	sampled := sampledCalls.Get().(*sampledCall)
+	*sampled = sampledCall{recorder: r, completer: call.Completer, startTime: startTime, weight: weight}
+	call.Completer = sampled
 }
 
 // resetPeriods starts an Interval with the periods that would have kept the previous one within sampleBudget.
@@ -95,7 +104,7 @@ func (r *RequestRecorder) CountCalls() (total uint64) {
 	for kind := range r.samplers {
 		total += r.samplers[kind].callCount.Load()
 	}
-	return total
+	return total + r.batchedPutCount.Load()
 }
 
 func (r *RequestRecorder) getHistogram(class Class) (histogram Histogram) {
@@ -122,23 +131,47 @@ type sampledCall struct {
 var sampledCalls = sync.Pool{New: func() any { return new(sampledCall) }}
 
 func (s *sampledCall) CompleteCall(call *kv.Call) {
-	switch r, status := s.recorder, call.Response.Status; {
-	case status == kv.StatusOK || status == kv.StatusNotFound || status == kv.StatusConditionFailed:
-		// The leader counts a relayed call, and may have counted an earlier attempt of an ambiguous one.
-		if call.Response.IsRelayed || call.IsAmbiguous {
-			break
-		}
-		class, latency := classifyCall(call), max(r.scheduler.Now().Sub(s.startTime), 0)
-		r.bucketCounts[class][findBucket(latency)].Add(s.weight)
-		r.latencyNanoseconds[class].Add(s.weight * uint64(latency))
-	case status == kv.StatusNotLeader && (call.Response.Route == nil || call.Response.Route.Leader != 0):
-	case call.Response.NeedsBucket():
-	case int(status) < len(failureReasons) && failureReasons[status] != "":
-		r.failureCounts[status].Add(s.weight)
+	// The leader counts a relayed call, and may have counted an earlier attempt of an ambiguous one.
+	if !isServed(&call.Response) || !call.Response.IsRelayed && !call.IsAmbiguous {
+		s.recorder.recordResponse(&call.Response, classifyCall(call), s.startTime, s.weight)
 	}
 	call.Completer = s.completer
 	sampledCalls.Put(s)
 	call.Completer.CompleteCall(call)
+}
+
+// timedPuts is the kv.PutCompleter of an observed batch.
+type timedPuts struct {
+	recorder  *RequestRecorder
+	completer kv.PutCompleter
+	startTime time.Time
+}
+
+func (t *timedPuts) CompletePuts(tags []uint32, dataSize int, response *kv.Response) {
+	t.recorder.recordResponse(response, ClassWrite, t.startTime, uint64(len(tags)))
+	t.completer.CompletePuts(tags, dataSize, response)
+}
+
+func (t *timedPuts) DetachPut(tag uint32, dataSize int, request *kv.Request) *kv.Call {
+	call := t.completer.DetachPut(tag, dataSize, request)
+	t.recorder.timeCall(call, t.startTime, 1)
+	return call
+}
+
+func isServed(response *kv.Response) bool { return response.Status <= kv.StatusConditionFailed }
+
+// recordResponse counts weight requests.
+func (r *RequestRecorder) recordResponse(response *kv.Response, class Class, startTime time.Time, weight uint64) {
+	switch status := response.Status; {
+	case isServed(response):
+		latency := max(r.scheduler.Now().Sub(startTime), 0)
+		r.bucketCounts[class][findBucket(latency)].Add(weight)
+		r.latencyNanoseconds[class].Add(weight * uint64(latency))
+	case status == kv.StatusNotLeader && (response.Route == nil || response.Route.Leader != 0):
+	case response.NeedsBucket():
+	case int(status) < len(failureReasons) && failureReasons[status] != "":
+		r.failureCounts[status].Add(weight)
+	}
 }
 
 func classifyCall(call *kv.Call) Class {

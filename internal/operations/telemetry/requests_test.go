@@ -8,6 +8,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/routing/kvtest"
 )
 
 type manualClock struct {
@@ -88,5 +89,22 @@ func BenchmarkObserveCalls(b *testing.B) {
 		if count%(1<<20) == 0 {
 			recorder.resetPeriods()
 		}
+	}
+}
+
+func TestEveryPutOfABatchIsRecorded(t *testing.T) {
+	clock, results := &manualClock{}, kvtest.PutRecorder{}
+	recorder, batch := NewRequestRecorder(clock), results.NewBatch("a", "b", "c", "d", "e")
+	recorder.ObserveCalls([]*kv.Call{&batch.Call})
+	clock.now = clock.now.Add(4 * time.Millisecond)
+	batch.Completer.CompletePuts([]uint32{0, 1}, 0, &kv.Response{})
+	batch.Completer.CompletePuts([]uint32{2}, 0, &kv.OverloadedResponse)
+	batch.Completer.DetachPut(3, 0, &batch.Call.Request).Complete(kv.Response{})
+	batch.Completer.DetachPut(4, 0, &batch.Call.Request).Complete(kv.Response{Status: kv.StatusDiskLimit})
+	histogram := recorder.getHistogram(ClassWrite)
+	median, _ := histogram.EstimateQuantile(0.5)
+	if len(results) != 5 || recorder.CountCalls() != 5 || histogram.CountRequests() != 3 || recorder.countFailures() != 2 || math.Abs(median-0.004) > 1e-9 {
+		t.Errorf("%d results, %d calls, %d latencies with median %g s and %d failures, expected 5, 5, 3, 0.004 and 2",
+			len(results), recorder.CountCalls(), histogram.CountRequests(), median, recorder.countFailures())
 	}
 }

@@ -31,6 +31,13 @@ func (m *Manager) isSlow(duration time.Duration) bool {
 	return duration >= settings.MinSlowRequestThreshold && duration >= m.System.GetSystemState().Settings.GetSlowRequestThreshold()
 }
 
+// finishCallTiming requires the worker's mutex.
+func (s *hostedReplica) finishCallTiming(call *kv.Call) {
+	if total := getCallDuration(call, s.worker.timer.current.DeliveredAt); s.worker.manager.isSlow(total) {
+		s.logSlowCall(call, total)
+	}
+}
+
 // logSlowCall requires the worker's mutex.
 func (s *hostedReplica) logSlowCall(call *kv.Call, total time.Duration) {
 	w := s.worker

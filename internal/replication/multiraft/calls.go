@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/prefetch"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
@@ -16,6 +17,28 @@ const (
 	// callChunkLength is the least number of consecutive calls whose writes to one range share an entry.
 	callChunkLength = 16
 )
+
+var budgetRefusal = kv.Response{Status: kv.StatusRetry, Message: overloadMessage}
+
+// queuedCall is a call, or a run of puts to one range. It repeats the range ID, so that the worker can load the replica and the call at the same time.
+type queuedCall struct {
+	call    *kv.Call
+	rangeID keyspace.RangeID
+	// Unless putCount is zero, call is that of a putGroup, and the run is between start and end in its records.
+	start, end, putCount uint32
+}
+
+func newQueuedCall(call *kv.Call) queuedCall { return queuedCall{call: call, rangeID: call.RangeID} }
+
+func (q *queuedCall) getRequestCount() int { return max(int(q.putCount), 1) }
+
+func (q *queuedCall) refuseRequests(response *kv.Response) {
+	if q.putCount > 0 {
+		getPutGroup(q.call).refuseRun(q, response)
+	} else {
+		q.call.Complete(*response)
+	}
+}
 
 func (w *worker) deliverCalls(calls []queuedCall, queuedAt time.Time) {
 	w.timer.current.Queue = kv.NewMilliseconds(w.now.Sub(queuedAt))
@@ -31,16 +54,27 @@ func (w *worker) deliverCalls(calls []queuedCall, queuedAt time.Time) {
 		}
 	}
 	loadCallAndReplica := func(index int) {
-		prefetch.AcquireValue(calls[index].call)
+		if queued := &calls[index]; queued.putCount > 0 {
+			prefetch.LoadSlice(getPutGroup(queued.call).records[queued.start:queued.end])
+		} else {
+			prefetch.AcquireValue(queued.call)
+		}
 		targets[index].prefetchReplica()
 	}
 	loadContents := func(index int) {
-		prefetch.LoadSlice(calls[index].call.Key)
-		prefetch.LoadSlice(calls[index].call.Value)
+		if queued := &calls[index]; queued.putCount == 0 {
+			prefetch.LoadSlice(queued.call.Key)
+			prefetch.LoadSlice(queued.call.Value)
+		}
 		targets[index].prefetchQueues()
 	}
 	for index := range prefetch.Iterate(len(calls), loadCallAndReplica, loadContents) {
-		w.deliverCall(calls[index].call, w.hostedReplicas.findReplica(calls[index].rangeID))
+		queued := &calls[index]
+		if s := w.hostedReplicas.findReplica(queued.rangeID); queued.putCount > 0 {
+			w.deliverPuts(queued, s)
+		} else {
+			w.deliverCall(queued.call, s)
+		}
 		if len(w.dirty) >= callChunkLength {
 			w.processUncached()
 		}
@@ -54,23 +88,35 @@ func getCallBytes(call *kv.Call) int64 {
 }
 
 func (w *worker) deliverCall(call *kv.Call, s *hostedReplica) {
-	m := w.manager
-	switch {
-	case s == nil:
-		m.redirectCall(call, nil)
-	case w.callLimit.IsExceeded(w.callBytes, call.IsAmbiguous) && call.Kind != kv.KindRangeMethod && s.replica.IsLeader():
-		m.metrics.overloadRefusals.Inc()
-		m.Admission.Delays.ObserveRefusal()
-		call.Complete(kv.OverloadedResponse)
-	case call.Kind.IsWrite() && (m.budget.getMemoryState() != memoryNormal || w.isOverCallBudget()):
-		m.metrics.overloadRefusals.Inc()
-		call.Complete(kv.Response{Status: kv.StatusRetry, Message: overloadMessage})
-	default:
-		w.callBytes += getCallBytes(call)
-		w.callLimit.RecordCall(getCallBytes(call))
+	if s == nil {
+		w.manager.redirectCall(call, nil)
+	} else if refusal := w.findRefusal(call, s, 1); refusal != nil {
+		call.Complete(*refusal)
+	} else {
+		w.recordCallBytes(getCallBytes(call))
 		call.Timing = w.timer.current
 		s.replica.HandleCall(call)
 	}
+}
+
+// findRefusal returns nil if the worker admits requestCount requests like call. Otherwise it counts their refusal.
+func (w *worker) findRefusal(call *kv.Call, s *hostedReplica, requestCount int) *kv.Response {
+	switch m := w.manager; {
+	case w.callLimit.IsExceeded(w.callBytes, call.IsAmbiguous) && call.Kind != kv.KindRangeMethod && s.replica.IsLeader():
+		m.metrics.overloadRefusals.Add(float64(requestCount))
+		m.Admission.Delays.ObserveRefusal()
+		return &kv.OverloadedResponse
+	case call.Kind.IsWrite() && (m.budget.getMemoryState() != memoryNormal || w.isOverCallBudget()):
+		m.metrics.overloadRefusals.Add(float64(requestCount))
+		return &budgetRefusal
+	default:
+		return nil
+	}
+}
+
+func (w *worker) recordCallBytes(byteCount int64) {
+	w.callBytes += byteCount
+	w.callLimit.RecordCall(byteCount)
 }
 
 // redirectCall refuses a misrouted call with the best hint: the owner's route, else the route of the range that the sender expected.
@@ -83,9 +129,7 @@ func (s *hostedReplica) CompleteCall(call *kv.Call, response kv.Response) {
 	w := s.worker
 	w.callBytes -= getCallBytes(call)
 	call.Response, w.completed = response, append(w.completed, call)
-	if total := getCallDuration(call, w.timer.current.DeliveredAt); w.manager.isSlow(total) {
-		s.logSlowCall(call, total)
-	}
+	s.finishCallTiming(call)
 }
 
 func (m *Manager) deliverResponses(calls ...*kv.Call) {

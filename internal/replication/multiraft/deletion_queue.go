@@ -88,7 +88,7 @@ func (q *deletionQueue) deliverCalls(m *Manager, first *kv.Call) {
 				q.heldSize = q.heldSize.Add(deletion.MeasureSpan(call.GetSpan()))
 			}
 			q.size = q.size.Add(deletion.MeasureSpan(call.GetSpan()))
-			m.getWorker(call.RangeID).enqueueCalls([]*kv.Call{call})
+			m.getWorker(call.RangeID).enqueueCalls(newQueuedCall(call))
 			m.Admission.AwaitAllowance(admission.RangeDeletion, deletionRunTime)
 		} else {
 			call.Complete(kv.Response{Status: kv.StatusRetry, Message: replica.DeletionBacklogMessage})

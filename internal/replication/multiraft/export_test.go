@@ -36,3 +36,14 @@ func (m *Manager) WriteEarlierHotList(rangeID keyspace.RangeID, isOmitted func(e
 	record.References, record.HasUnverifiedField = slices.DeleteFunc(slices.Clone(record.References), isOmitted), false
 	m.commitCheckpoints(nil, replicarecord.NewChange(replicarecord.HotPrefix, rangeID, &record))
 }
+
+// SumCallBytes adds up the memory of the calls that replicas hold.
+func (m *Manager) SumCallBytes() (byteCount int64) {
+	for _, w := range m.workers {
+		w.runLocked(func() { byteCount += w.callBytes })
+	}
+	return byteCount
+}
+
+// AddCallBytes changes what the node's budget counts for calls.
+func (m *Manager) AddCallBytes(delta int64) { m.budget.callBytes.Add(delta) }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/bytepool"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
-	"github.com/curlew-grid/tierkv/internal/base/kv"
 )
 
 const (
@@ -22,15 +21,11 @@ type peerChange struct {
 	hasRestarted bool
 }
 
-// queuedCall repeats the call's range ID, so that the worker can load the replica and the call at the same time.
-type queuedCall struct {
-	call    *kv.Call
-	rangeID keyspace.RangeID
-}
-
 // inbox holds the events that wait for a worker.
 type inbox struct {
 	calls []queuedCall
+	// requestCount is the number of requests that were added to calls.
+	requestCount int
 	// messages lists the consecutive parts of messageData.
 	messages    []messageRun
 	messageData []byte
@@ -53,7 +48,10 @@ func (i *inbox) listRuns(yield func(from keyspace.NodeID, envelopes []byte) bool
 
 // takeBatch removes the oldest events of each kind.
 func (i *inbox) takeBatch() inbox {
-	callCount, runCount, byteCount := min(len(i.calls), maxBatchCallCount), 0, 0
+	callCount, runCount, byteCount := 0, 0, 0
+	for requestCount := 0; callCount < len(i.calls) && requestCount < maxBatchCallCount; callCount++ {
+		requestCount += i.calls[callCount].getRequestCount()
+	}
 	for ; runCount < len(i.messages) && byteCount < maxBatchMessageBytes; runCount++ {
 		byteCount += i.messages[runCount].size
 	}
@@ -62,51 +60,11 @@ func (i *inbox) takeBatch() inbox {
 	return batch
 }
 
-// SubmitCalls starts valid calls of any kind but node methods, and overwrites the slice. It never blocks.
-func (m *Manager) SubmitCalls(calls []*kv.Call) {
-	calls = slices.DeleteFunc(calls, func(call *kv.Call) bool {
-		isDeletion := call.Kind == kv.KindDeleteRange
-		if isDeletion {
-			m.deletionQueue.enqueueCall(m, call)
-		} else if call.Kind != kv.KindScan && call.Kind != kv.KindRangeMethod {
-			m.Admission.ObserveRequests()
-		}
-		return isDeletion
-	})
-	for len(calls) > 0 {
-		calls = m.getWorker(calls[0].RangeID).enqueueCalls(calls)
-	}
-}
-
 // recordArrival requires inboxMutex.
 func (w *worker) recordArrival() {
 	if w.inbox.queuedAt.IsZero() {
 		w.inbox.queuedAt = w.manager.Scheduler.Now()
 	}
-}
-
-// enqueueCalls takes the calls that belong to this worker, and returns the others.
-func (w *worker) enqueueCalls(calls []*kv.Call) []*kv.Call {
-	var refused []*kv.Call
-	others := calls[:0]
-	w.inboxMutex.Lock()
-	w.recordArrival()
-	for _, call := range calls {
-		switch {
-		case w.manager.getWorker(call.RangeID) != w:
-			others = append(others, call)
-		case len(w.inbox.calls) < maxQueuedCallCount:
-			w.inbox.calls = append(w.inbox.calls, queuedCall{call: call, rangeID: call.RangeID})
-		default:
-			refused = append(refused, call)
-		}
-	}
-	w.inboxMutex.Unlock()
-	w.signal.Notify()
-	for _, call := range refused {
-		call.Complete(kv.Response{Status: kv.StatusRetry, Message: overloadMessage})
-	}
-	return others
 }
 
 // enqueueMessages copies envelopes that belong to this worker, unless its inbox is full.

@@ -129,7 +129,11 @@ func (m *Manager) getRangeReader() nodeapi.RangeReader {
 }
 
 func (m *Manager) getWorker(rangeID keyspace.RangeID) *worker {
-	return m.workers[uint64(rangeID)%uint64(len(m.workers))]
+	return m.workers[m.getWorkerIndex(rangeID)]
+}
+
+func (m *Manager) getWorkerIndex(rangeID keyspace.RangeID) int {
+	return int(uint64(rangeID) % uint64(len(m.workers)))
 }
 
 // findReplica returns the local replica of a range, or nil.

@@ -94,6 +94,7 @@ type worker struct {
 	// completed holds the calls that have a response, until their Completers are told.
 	completed []*kv.Call
 	timer     callTimer
+	puts      []kv.Put
 
 	// record is the next WAL record. Its sequence will be at least minRecordSequence.
 	record            []byte

@@ -281,7 +281,13 @@ func (a hostAdapter) ReportUpload()                       {}
 func (a hostAdapter) AdmitProposal(int64) bool            { return !a.h.isDiskFull }
 func (a hostAdapter) ScheduleProcessing()                 { a.h.isDirty = true }
 
-func (hostAdapter) ReauthorizeWrite(*kv.Request) error { return nil }
+// ReauthorizeWrite denies each user the key that equals its name.
+func (hostAdapter) ReauthorizeWrite(request *kv.Request) error {
+	if string(request.Key) == request.Authorization.UserName {
+		return kv.NewError(kv.StatusDenied, "the right was revoked")
+	}
+	return nil
+}
 
 func (a hostAdapter) AdvanceStamp(minimum kv.DeduplicationTime) kv.DeduplicationTime {
 	return max(minimum, kv.NewDeduplicationTime(a.h.group.now))
@@ -338,11 +344,23 @@ func (a hostAdapter) CompleteCall(call *kv.Call, response kv.Response) {
 	if call.Response.Status != statusPending {
 		a.h.group.t.Errorf("the call on key %q completed twice", call.Key)
 	}
-	call.Response = response
+	if call.Response = response; call.Completer != nil {
+		call.Completer.CompleteCall(call)
+	}
 }
 
 func (a hostAdapter) RedirectCall(call *kv.Call) {
 	a.CompleteCall(call, kv.Response{Status: kv.StatusWrongRange})
+}
+
+func (a hostAdapter) AcknowledgePut(write PendingWrite) {
+	a.DetachPut(write, nil).Complete(kv.Response{})
+}
+
+func (a hostAdapter) DetachPut(write PendingWrite, key []byte) *kv.Call {
+	call := write.Call.Batch.Completer.DetachPut(write.Tag, int(write.DataSize), &kv.Request{Kind: kv.KindPut, Key: key})
+	call.Response.Status = statusPending
+	return call
 }
 
 func (a hostAdapter) StartRead(call *kv.Call, view View) {

@@ -61,8 +61,10 @@ func (r *Replica) PrefetchApply() {
 		prefetch.LoadValue(r.memtables[0].Memtable)
 	}
 	if r.isLeader {
-		for _, call := range r.writes.calls[:min(len(r.writes.calls), len(r.inlineCalls))] {
-			prefetch.AcquireValue(call)
+		for _, write := range r.writes.calls[:min(len(r.writes.calls), len(r.inlineCalls))] {
+			if !write.isBatched() {
+				prefetch.AcquireValue(write.Call)
+			}
 		}
 	}
 }

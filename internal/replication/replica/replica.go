@@ -80,7 +80,7 @@ type Replica struct {
 	// The fields from here to load are those that only a leader's events use.
 	writes          writePipeline
 	inlineProposals [4]proposal
-	inlineCalls     [4]*kv.Call
+	inlineCalls     [4]PendingWrite
 	reads           readPipeline
 	latches         []*Latch
 	versions        *versioncache.Cache // nil until a newest-wins write

@@ -35,7 +35,7 @@ type proposal struct {
 type writePipeline struct {
 	proposals []proposal
 	// calls are the writes of proposals, in order, followed by the batchCount writes of batch.
-	calls      []*kv.Call
+	calls      []PendingWrite
 	batch      []byte
 	batchCount int
 }
@@ -172,30 +172,44 @@ func (r *Replica) addToBatch(call *kv.Call, kind rangestate.WriteKind, skipped k
 	if kind == rangestate.WritePut || kind == rangestate.WriteAtomic {
 		write.Value = call.Value
 	}
-	size := writeOverheadBytes + len(write.Key) + len(write.Value)
-	if !r.host.AdmitProposal(int64(size)) {
+	if !r.reserveBatchSpace(writeOverheadBytes+len(write.Key)+len(write.Value), call.DeduplicationTime) {
 		r.refuseCall(call, kv.StatusRetry, "the node is waiting for flushes and evictions to free disk space")
 		return
 	}
-	if writes.batch = r.pool.Grow(writes.batch, size); writes.batchCount == 0 {
-		horizon := r.getNextHorizon()
-		writes.batch = rangestate.BeginWriteBatch(writes.batch, horizon)
-	}
-	// A late retry is admitted while the range still has its record, so its own entry must not expire it.
-	if writes.batch = rangestate.LimitBatchHorizon(writes.batch, call.DeduplicationTime); kind == rangestate.WriteAtomic {
+	if kind == rangestate.WriteAtomic {
 		writes.batch = rangestate.AppendAtomicWrite(writes.batch, &call.Request, skipped)
 	} else {
 		writes.batch = rangestate.AppendWrite(writes.batch, write)
 	}
 	writes.batchCount++
-	writes.calls = append(writes.calls, call)
+	writes.calls = append(writes.calls, PendingWrite{Call: call})
 	if r.versions != nil && kind != rangestate.WriteConditionFailed {
 		r.updateVersions(call, skipped)
 	}
 	if kind == rangestate.WriteAtomic && len(r.latches) > 0 {
 		r.overtakeLatches(call)
 	}
-	if len(writes.batch) >= maxBatchBytes {
+	r.scheduleBatch()
+}
+
+// reserveBatchSpace prepares the open batch for size bytes of writes with the given stamp, if the node has space for them.
+func (r *Replica) reserveBatchSpace(size int, stamp kv.DeduplicationTime) bool {
+	if !r.host.AdmitProposal(int64(size)) {
+		return false
+	}
+	writes := &r.writes
+	if writes.batch = r.pool.Grow(writes.batch, size); writes.batchCount == 0 {
+		// A late retry is admitted while the range still has its record, so its own entry must not expire it.
+		writes.batch = rangestate.BeginWriteBatch(writes.batch, min(r.getNextHorizon(), stamp))
+	} else {
+		writes.batch = rangestate.LimitBatchHorizon(writes.batch, stamp)
+	}
+	return true
+}
+
+// scheduleBatch follows the addition of writes to the open batch.
+func (r *Replica) scheduleBatch() {
+	if len(r.writes.batch) >= maxBatchBytes {
 		r.proposeBatch()
 	}
 	r.host.ScheduleProcessing()
@@ -222,8 +236,8 @@ func (r *Replica) refuseBatch() {
 	if r.versions != nil {
 		r.versions.MarkInexact(len(writes.calls))
 	}
-	for _, call := range writes.calls[firstIndex:] {
-		r.refuseCall(call, kv.StatusRetry, leaderChangeMessage)
+	for _, write := range writes.calls[firstIndex:] {
+		r.refuseCall(r.takeCall(write), kv.StatusRetry, leaderChangeMessage)
 	}
 	writes.calls = slices.Delete(writes.calls, firstIndex, len(writes.calls))
 	writes.batch, writes.batchCount = nil, 0
@@ -301,13 +315,10 @@ func (r *Replica) takeProposal(position consensus.Position) proposal {
 
 func (r *Replica) completeWrites(statuses []kv.Status) {
 	for i, status := range statuses {
-		switch call := r.writes.calls[i]; status {
-		case kv.StatusWrongRange:
-			r.host.RedirectCall(call)
-		case kv.StatusStampExpired:
-			r.host.CompleteCall(call, kv.Response{Status: status, DeduplicationTime: r.getFreshStamp()})
-		default:
-			r.host.CompleteCall(call, r.newWriteResponse(call, status))
+		if write := r.writes.calls[i]; write.isBatched() {
+			r.completePut(write, status)
+		} else {
+			r.completeWrite(write.Call, status)
 		}
 	}
 	if r.versions != nil {
@@ -316,12 +327,23 @@ func (r *Replica) completeWrites(statuses []kv.Status) {
 	r.writes.calls = dropFront(r.writes.calls, len(statuses), r.inlineCalls[:])
 }
 
+func (r *Replica) completeWrite(call *kv.Call, status kv.Status) {
+	switch status {
+	case kv.StatusWrongRange:
+		r.host.RedirectCall(call)
+	case kv.StatusStampExpired:
+		r.host.CompleteCall(call, kv.Response{Status: status, DeduplicationTime: r.getFreshStamp()})
+	default:
+		r.host.CompleteCall(call, r.newWriteResponse(call, status))
+	}
+}
+
 func (r *Replica) abandonProposals() {
 	r.refuseBatch()
 	writes := r.writes
 	r.writes = writePipeline{}
-	for _, call := range writes.calls {
-		r.host.CompleteCall(call, kv.Response{Status: kv.StatusUnknown, Message: leaderChangeMessage, Route: r.GetRoute()})
+	for _, write := range writes.calls {
+		r.host.CompleteCall(r.takeCall(write), kv.Response{Status: kv.StatusUnknown, Message: leaderChangeMessage, Route: r.GetRoute()})
 	}
 	for _, proposal := range writes.proposals {
 		if proposal.callback != nil {

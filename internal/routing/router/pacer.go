@@ -22,8 +22,10 @@ type pacer struct {
 	startTime   time.Time
 }
 
-// needsSender reports whether to wake the sender, now that the batch has grown to count records.
-func (p *pacer) needsSender(count int) bool { return count == 1 || count == p.targetCount }
+// needsSender reports whether to wake the sender, now that the batch has grown from previousCount to count records.
+func (p *pacer) needsSender(previousCount, count int) bool {
+	return previousCount == 0 || previousCount < p.targetCount && count >= p.targetCount
+}
 
 // getSendTime returns when to send a batch of count records. outstandingCount includes writeCount.
 func (p *pacer) getSendTime(count, outstandingCount, writeCount int, now time.Time) time.Time {

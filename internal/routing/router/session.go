@@ -46,8 +46,10 @@ type session struct {
 	scheduler sched.Scheduler
 	stream    Stream
 	handler   kv.Handler
-	capacity  *sched.Semaphore
-	sendable  sched.Signal
+	// acceptsPutBatches is that property of handler.
+	acceptsPutBatches bool
+	capacity          *sched.Semaphore
+	sendable          sched.Signal
 	// receivedSize is the last result of the stream's GetReceivedSize. Only the sender uses it.
 	receivedSize int64
 	// isCompressing is set once a handshake has asked for that.
@@ -69,13 +71,14 @@ func getWeight(request *kv.Request) int64 { return int64(request.EstimateSize() 
 
 // ServeStream submits the requests of stream to handler and sends their responses. It blocks until the stream fails, closes it and returns the cause.
 func ServeStream(scheduler sched.Scheduler, stream Stream, handler kv.Handler) error {
+	acceptsPutBatches := kv.AcceptsPutBatches(handler)
 	if budget := responsebudget.FindBudget(handler); budget != nil {
 		account := budget.OpenAccount(func() { abortStream(stream) })
 		defer account.Close()
 		handler = account.NewHandler(handler)
 	}
 	s := &session{
-		scheduler: scheduler, stream: stream, handler: handler,
+		scheduler: scheduler, stream: stream, handler: handler, acceptsPutBatches: acceptsPutBatches,
 		capacity: sched.NewSemaphore(scheduler, sessionCapacity), sendable: scheduler.NewSignal(),
 	}
 	senderFinished := scheduler.NewSignal()
@@ -94,43 +97,69 @@ func ServeStream(scheduler sched.Scheduler, stream Stream, handler kv.Handler) e
 	return err
 }
 
+// decodedFrame holds the requests of one frame. They are pooled, since most of a node's 10,000 streams may be idle.
+type decodedFrame struct {
+	// calls includes puts.Call unless that batch is empty.
+	calls []*kv.Call
+	puts  kv.PutBatch
+}
+
+var decodedFrames = sync.Pool{New: func() any { return new(decodedFrame) }}
+
 func (s *session) receiveRequests() error {
-	var calls []*kv.Call
 	for {
 		frame, err := s.stream.Receive()
+		if err == nil {
+			err = s.submitFrame(frame)
+		}
 		if err != nil {
 			return err
 		}
-		if calls, err = s.admitFrame(frame, calls[:0]); err != nil {
-			return err
-		}
-		s.submitValidCalls(calls)
-		clear(calls)
 	}
 }
 
-// admitFrame decodes a frame's requests into calls and waits until the session has capacity for them.
-func (s *session) admitFrame(frame []byte, calls []*kv.Call) ([]*kv.Call, error) {
+func (s *session) submitFrame(frame []byte) (err error) {
 	if kv.IsCompressedFrame(frame) {
-		var err error
 		if frame, err = kv.DecompressFrame(frame); err != nil {
-			return nil, err
+			return err
 		}
 		defer bytepool.Recycle(frame)
 	}
+	requests := decodedFrames.Get().(*decodedFrame)
+	requests.puts.Reset(s)
+	if err := s.admitFrame(frame, requests); err != nil {
+		return err
+	}
+	s.submitValidCalls(requests.calls)
+	clear(requests.calls)
+	requests.calls = requests.calls[:0]
+	requests.puts.Reset(nil)
+	decodedFrames.Put(requests)
+	return nil
+}
+
+// admitFrame decodes a frame into requests and waits until the session has capacity for them.
+func (s *session) admitFrame(frame []byte, requests *decodedFrame) error {
 	_, reader, err := kv.OpenFrame(frame)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var weight int64
-	var writeCount int
+	var requestCount, writeCount int
 	var context kv.FrameContext
 	var cache callCache
 	defer cache.flushCalls()
-	for lookahead := prefetch.NewLookahead(frame); reader.HasMore(); {
+	for lookahead := prefetch.NewLookahead(frame); reader.HasMore(); requestCount++ {
 		lookahead.Advance(reader.GetRemaining())
-		if len(calls) == maxFrameRequestCount {
-			return nil, fmt.Errorf("%w: frame has more than %d requests", codec.ErrCorrupt, maxFrameRequestCount)
+		if requestCount == maxFrameRequestCount {
+			return fmt.Errorf("%w: frame has more than %d requests", codec.ErrCorrupt, maxFrameRequestCount)
+		}
+		if batch := &requests.puts; s.acceptsPutBatches && context.ReadBatchedPut(&reader, batch) {
+			if len(batch.Puts) == 1 {
+				requests.calls = append(requests.calls, &batch.Call)
+			}
+			weight, writeCount = weight+getPutWeight(1, batch.Puts[len(batch.Puts)-1].GetDataSize()), writeCount+1
+			continue
 		}
 		call := cache.takeCall()
 		call.Tag = context.ReadRequest(&reader, &call.Request)
@@ -143,30 +172,32 @@ func (s *session) admitFrame(frame []byte, calls []*kv.Call) ([]*kv.Call, error)
 			var handshake kv.GetRoutesRequest
 			s.isCompressing.Store(codec.Unmarshal(call.Value, &handshake) == nil && handshake.AcceptsCompression)
 		}
-		calls = append(calls, &call.Call)
+		requests.calls = append(requests.calls, &call.Call)
 	}
 	if err := reader.GetError(); err != nil {
-		return nil, err
+		return err
 	}
 	if !s.capacity.Acquire(weight, s.scheduler.Now().Add(admissionTimeout)) {
-		return nil, errors.New("the stream has too many unanswered requests")
+		return errors.New("the stream has too many unanswered requests")
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.unansweredCount += len(calls)
+	s.unansweredCount += requestCount
 	s.writeCount += writeCount
-	s.isFrameAnnounced = len(calls) == 0
+	s.isFrameAnnounced = requestCount == 0
 	if s.isSenderIdle {
 		s.isSenderIdle = false
 		s.sendable.Notify()
 	}
-	return calls, nil
+	return nil
 }
 
 func (s *session) submitValidCalls(calls []*kv.Call) {
 	validCalls := calls[:0]
 	for _, call := range calls {
-		if err := call.Validate(); err != nil {
+		if call.Batch != nil {
+			validCalls = append(validCalls, call)
+		} else if err := call.Validate(); err != nil {
 			call.Complete(kv.Response{Status: kv.StatusInvalid, Message: err.Error()})
 		} else {
 			validCalls = append(validCalls, call)

@@ -75,7 +75,8 @@ func (s *session) addCompleted(call *sessionCall) (needsSender bool) {
 	} else {
 		batch.calls = append(batch.calls, call)
 	}
-	return needsSender || s.pacer.needsSender(s.completed.getCount())
+	count := s.completed.getCount()
+	return needsSender || s.pacer.needsSender(count-1, count)
 }
 
 func (s *session) unlockAndNotify(needsSender bool) {

@@ -60,6 +60,9 @@ func (h *recordingHandler) GetResponseBudget() *responsebudget.Budget {
 	return responsebudget.FindBudget(h.next)
 }
 
+// AcceptsPutBatches implements kv.PutBatchHandler. Puts are not audited.
+func (h *recordingHandler) AcceptsPutBatches() bool { return kv.AcceptsPutBatches(h.next) }
+
 // Submit implements kv.Handler. Audited calls wait for their records on another goroutine, since the output may block.
 // The session's capacity bounds how many wait.
 func (h *recordingHandler) Submit(calls []*kv.Call) {

@@ -176,6 +176,9 @@ func (h *callerHandler) GetResponseBudget() *responsebudget.Budget {
 	return responsebudget.FindBudget(h.next)
 }
 
+// AcceptsPutBatches implements kv.PutBatchHandler.
+func (h *callerHandler) AcceptsPutBatches() bool { return kv.AcceptsPutBatches(h.next) }
+
 // Submit authenticates once per batch, and passes each run of authorized calls on without copying it.
 func (h *callerHandler) Submit(calls []*kv.Call) {
 	authorization := h.caller.GetAuthorization()
@@ -183,7 +186,9 @@ func (h *callerHandler) Submit(calls []*kv.Call) {
 	runStart := 0
 	for index, call := range calls {
 		err := authenticationErr
-		if err == nil {
+		if err == nil && call.Batch != nil {
+			call.Batch.FilterPuts(principal.Authorize)
+		} else if err == nil {
 			err = principal.Authorize(&call.Request)
 		}
 		if err != nil {

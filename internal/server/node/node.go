@@ -227,6 +227,9 @@ func (n *Node) getAddress(nodeID keyspace.NodeID) string {
 	}
 }
 
+// AcceptsPutBatches implements kv.PutBatchHandler. Submit's checks have the same result for all puts of a batch.
+func (*Node) AcceptsPutBatches() bool { return true }
+
 // Submit implements kv.Handler.
 func (n *Node) Submit(calls []*kv.Call) {
 	m := n.member.Load()
