@@ -89,17 +89,31 @@ func (a *arena) prefetchChunkAfter(chunkIndex int) {
 	}
 }
 
-// readRecord returns the record after position, which must exist, and advances position.
-func (a *arena) readRecord(position *arenaPosition) (at location, key []byte) {
+// enterChunk returns the chunk of the record after position, which must exist, and moves position into that chunk.
+func (a *arena) enterChunk(position *arenaPosition) []byte {
 	chunk := a.getChunk(position.chunkIndex)
 	if position.offset == len(chunk) {
 		position.chunkIndex, position.offset = position.chunkIndex+1, 0
 		chunk = a.getChunk(position.chunkIndex)
 		a.prefetchChunkAfter(position.chunkIndex)
 	}
+	return chunk
+}
+
+func measureRecord(record []byte) (key []byte, size int) {
+	key = getRecordKey(record)
+	if valueLength := binary.LittleEndian.Uint32(record[2:]); valueLength != tombstoneLength {
+		size = int(valueLength)
+	}
+	return key, recordHeaderSize + len(key) + size
+}
+
+// readRecord returns the record after position, which must exist, and advances position.
+func (a *arena) readRecord(position *arenaPosition) (at location, key []byte) {
+	chunk := a.enterChunk(position)
 	at = location(position.chunkIndex)<<chunkOffsetBits | location(position.offset)
-	key, value, _ := parseRecord(chunk[position.offset:])
-	position.offset += recordHeaderSize + len(key) + len(value)
+	key, size := measureRecord(chunk[position.offset:])
+	position.offset += size
 	position.recordCount++
 	return at, key
 }

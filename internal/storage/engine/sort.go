@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -62,20 +63,26 @@ func sortRecords(records *arena, start arenaPosition, span keyspace.Span, yield 
 	staleCount, hasBounds := 0, span != keyspace.Span{}
 	records.prefetchRecords(start)
 	for start.recordCount < records.recordCount {
-		sorter.countVisit()
-		at, key := records.readRecord(&start)
-		if hasBounds && !span.Contains(key) {
-			continue
+		chunk := records.enterChunk(&start)
+		offset, chunkLocation, recordCount := start.offset, location(start.chunkIndex)<<chunkOffsetBits, 0
+		for ; offset < len(chunk); recordCount++ {
+			key, size := measureRecord(chunk[offset:])
+			at := chunkLocation | location(offset)
+			if offset += size; hasBounds && !span.Contains(key) {
+				continue
+			}
+			if len(items) == 0 {
+				prefix = key
+			} else if !bytes.HasPrefix(key, prefix) {
+				prefix, staleCount = prefix[:table.CountSharedPrefix(prefix, key)], len(items)
+			}
+			items = append(items, sortItem{computeDigest(key[len(prefix):]), at | location(len(items))<<locationBits})
+			if isLarge {
+				sorter.countVisit()
+				nextDigests = append(nextDigests, computeNextDigest(key[len(prefix):]))
+			}
 		}
-		if len(items) == 0 {
-			prefix = key
-		} else if sharedLength := table.CountSharedPrefix(prefix, key); sharedLength < len(prefix) {
-			prefix, staleCount = prefix[:sharedLength], len(items)
-		}
-		items = append(items, sortItem{computeDigest(key[len(prefix):]), at | location(len(items))<<locationBits})
-		if isLarge {
-			nextDigests = append(nextDigests, computeNextDigest(key[len(prefix):]))
-		}
+		start.offset, start.recordCount = offset, start.recordCount+recordCount
 	}
 	sorter.arena, sorter.items, sorter.result = records, items, locationPool.Take(len(items)+1)
 	sorter.scratch, sorter.nextDigests, sorter.firstDepth = slices.Grow(sorter.scratch[:0], len(items)), nextDigests, len(prefix)
@@ -207,27 +214,46 @@ func sortByRadix(items, scratch []sortItem) {
 	}
 }
 
-// sortByBytes is a stable sort by the digest bytes in which varyingBits is not zero.
+// sortByBytes is a stable sort by the digest bytes in which varyingBits is not zero. Two bytes that vary only in their
+// low halves, as decimal digits do, share a pass.
 func sortByBytes(items, scratch []sortItem, varyingBits uint64) {
 	source, target := items, scratch
-	for shift := uint(0); shift < 64; shift += 8 {
-		if byte(varyingBits>>shift) == 0 {
-			continue
+	for varyingBits != 0 {
+		digit := radixDigit{lowShift: uint8(bits.TrailingZeros64(varyingBits) &^ 7), lowMask: 0xff}
+		isLowHalf := byte(varyingBits>>digit.lowShift) < 16
+		varyingBits &^= 0xff << digit.lowShift
+		if shift := uint8(bits.TrailingZeros64(varyingBits) &^ 7); varyingBits != 0 && isLowHalf && byte(varyingBits>>shift) < 16 {
+			digit.lowMask, digit.highShift, digit.highMask = 0x0f, shift-4, 0xf0
+			varyingBits &^= 0xff << shift
 		}
-		var offsets [256]uint32
-		for _, item := range source {
-			offsets[byte(item.digest>>shift)]++
-		}
-		var total uint32
-		for i := range offsets {
-			offsets[i], total = total, total+offsets[i]
-		}
-		for _, item := range source {
-			offset := &offsets[byte(item.digest>>shift)]
-			target[*offset] = item
-			*offset++
-		}
+		digit.distributeItems(source, target)
 		source, target = target, source
 	}
-	copy(items, source)
+	if &source[0] != &items[0] {
+		copy(items, source)
+	}
+}
+
+// radixDigit selects eight bits of a digest.
+type radixDigit struct{ lowShift, lowMask, highShift, highMask uint8 }
+
+func (d radixDigit) getValue(digest uint64) byte {
+	return byte(digest>>(d.lowShift%64))&d.lowMask | byte(digest>>(d.highShift%64))&d.highMask
+}
+
+// distributeItems is a counting sort of source into target.
+func (d radixDigit) distributeItems(source, target []sortItem) {
+	var offsets [256]uint32
+	for i := range source {
+		offsets[d.getValue(source[i].digest)]++
+	}
+	var total uint32
+	for i := range &offsets {
+		offsets[i], total = total, total+offsets[i]
+	}
+	for _, item := range source {
+		offset := &offsets[d.getValue(item.digest)]
+		target[*offset] = item
+		*offset++
+	}
 }

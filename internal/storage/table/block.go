@@ -117,9 +117,15 @@ func appendEntry(entries, key, value []byte, isTombstone bool, sharedLength int)
 	if isTombstone {
 		valueCode = 0
 	}
-	entries = binary.AppendUvarint(entries, uint64(sharedLength))
-	entries = binary.AppendUvarint(entries, uint64(len(key)-sharedLength))
-	entries = binary.AppendUvarint(entries, valueCode)
+	switch suffixLength := len(key) - sharedLength; {
+	case len(key) < 1<<7 && valueCode < 1<<7:
+		entries = append(entries, byte(sharedLength), byte(suffixLength), byte(valueCode))
+	case len(key) < 1<<7 && valueCode < 1<<14:
+		entries = append(entries, byte(sharedLength), byte(suffixLength), byte(valueCode)|0x80, byte(valueCode>>7))
+	default:
+		entries = binary.AppendUvarint(binary.AppendUvarint(entries, uint64(sharedLength)), uint64(suffixLength))
+		entries = binary.AppendUvarint(entries, valueCode)
+	}
 	return append(append(entries, key[sharedLength:]...), value...)
 }
 

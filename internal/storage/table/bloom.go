@@ -1,5 +1,7 @@
 package table
 
+import "encoding/binary"
+
 // All probes of a Bloom filter for one hash fall in one cache line.
 const (
 	filterLineSize   = 64
@@ -23,15 +25,25 @@ func appendBloomFilter(buffer []byte, hashes []keyHash) []byte {
 	start := len(buffer)
 	lineCount := len(hashes)*bloomBitsPerHash/(8*filterLineSize) + 1
 	buffer = append(buffer, make([]byte, lineCount*filterLineSize)...)
+	filter := buffer[start:]
 	for _, hash := range hashes {
-		line, probes := selectLine(buffer[start:], hash)
-		for range filterProbeCount {
-			bit := probes >> (64 - filterProbeBits)
-			line[bit/8] |= 1 << (bit % 8)
-			probes <<= filterProbeBits
-		}
+		line, probes := selectLine(filter, hash)
+		setProbe(line, probes, 0)
+		setProbe(line, probes, 1)
+		setProbe(line, probes, 2)
+		setProbe(line, probes, 3)
+		setProbe(line, probes, 4)
+		setProbe(line, probes, 5)
+		setProbe(line, probes, filterProbeCount-1)
 	}
 	return buffer
+}
+
+// setProbe is inlined, which makes its shifts constant.
+func setProbe(line *[filterLineSize]byte, probes uint64, probeIndex int) {
+	bit := probes >> (64 - filterProbeBits*(probeIndex+1))
+	word := line[bit/64%8*8:][:8]
+	binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|1<<(bit%64))
 }
 
 func queryBloomFilter(filter []byte, hash keyHash) bool { return queryLine(selectLine(filter, hash)) }
