@@ -66,6 +66,8 @@ func (s *Store) NewFileWriter() (*FileWriter, error) {
 		buffers.tableWriter = table.NewWriter(nil, options)
 	}
 	buffers.yielder = s.options.Scheduler.NewYielder()
+	// The pool is not deterministic, which a simulation must be.
+	buffers.tableWriter.ForgetTrials()
 	buffers.tableWriter.SetOmitsPrefixes(false)
 	// With smaller blocks, as in simulations, large pages would leave no table with several.
 	buffers.tableWriter.SetLargePages(s.options.BlockSize >= table.HotOptions.BlockSize &&

@@ -153,6 +153,7 @@ func (w *Writer) writeColumnarBlocks(first, end int) int {
 		w.index.addValue(key, value, isTombstone)
 	}
 	w.writeStoredBlock()
+	w.yieldIfSet()
 	return end
 }
 

@@ -20,6 +20,9 @@ const (
 	maxBlockSize = 4 * maxEntrySize
 	// maxTableSize bounds the offsets that a decoder accepts.
 	maxTableSize = math.MaxUint32
+	// WriterOptions.Yield reads the clock, so small row blocks share one call.
+	yieldBlockCount   = 4
+	maxUnyieldedBytes = 16 << 10
 )
 
 // WriterOptions configures a Writer.
@@ -55,8 +58,10 @@ type Writer struct {
 
 	entries        []byte // the open row block
 	blockDataBytes int
+	unyieldedBytes int
 	stored         []byte // scratch space for a stored block
 	lastKey        []byte
+	encoder        *alignedEncoder
 	index          *indexBuilder
 	trial          *codecTrial
 	// class is that of the staged entries or of the open row block, or nil.
@@ -74,7 +79,7 @@ func NewWriter(output io.Writer, options WriterOptions) *Writer {
 	options.BlockSize = min(options.BlockSize, maxEntrySize)
 	pageSize := min(maxPageSize, options.BlockSize)
 	index := &indexBuilder{pageSize: pageSize, isCompact: options.HasCompactIndex, yield: options.Yield}
-	writer := &Writer{output: output, options: options, index: index, trial: new(codecTrial)}
+	writer := &Writer{output: output, options: options, index: index, trial: new(codecTrial), encoder: new(alignedEncoder)}
 	writer.SetColumnarBlockSize(options.ColumnarBlockSize)
 	return writer
 }
@@ -83,11 +88,16 @@ func NewWriter(output io.Writer, options WriterOptions) *Writer {
 func (w *Writer) Reset(output io.Writer) {
 	*w = Writer{
 		output: output, options: w.options, entries: w.entries[:0], stored: w.stored, index: w.index, trial: w.trial,
+		encoder: w.encoder,
 	}
+	w.encoder.rows = w.encoder.rows[:0]
 	w.trial.resetStaged()
 	w.trial.seriesLength, w.trial.lastSharedLength = 0, 0
 	w.index.resetTable()
 }
+
+// ForgetTrials makes the row blocks of the next table independent of the earlier tables.
+func (w *Writer) ForgetTrials() { w.encoder.trial = alignedTrial{} }
 
 // SetSource names the iterator whose current entry each Add of the open table receives. If it is a WriteOrderer,
 // the filter keeps whole keys wherever they were not written in key order.
@@ -185,6 +195,7 @@ func (w *Writer) addRow(key, value []byte, isTombstone, isOutOfOrder bool, share
 	}
 	w.index.addValue(key, value, isTombstone)
 	w.entries = appendEntry(w.entries, key, value, isTombstone, sharedLength)
+	w.encoder.addRow(len(w.entries), len(key), len(value))
 	w.blockDataBytes += len(key) + len(value)
 	if w.blockDataBytes >= w.options.BlockSize {
 		w.finishBlock()
@@ -198,19 +209,21 @@ func (w *Writer) finishBlock() {
 			compression = CompressionZstd
 		}
 	}
-	w.stored = appendBlock(w.stored[:0], w.entries, compression)
+	w.stored = w.encoder.encodeBlock(w.stored, &w.entries, compression, w.blockDataBytes >= w.options.BlockSize)
 	w.writeStoredBlock()
+	if w.unyieldedBytes += w.blockDataBytes; w.unyieldedBytes >= min(yieldBlockCount*w.options.BlockSize, maxUnyieldedBytes) {
+		w.yieldIfSet()
+	}
 	w.entries, w.blockDataBytes = w.entries[:0], 0
 }
 
 func (w *Writer) writeStoredBlock() {
 	w.index.addBlock(Block{w.writtenBytes, int64(len(w.stored)), codec.ComputeChecksum(w.stored)})
 	w.writeBytes(w.stored)
-	w.yieldIfSet()
 }
 
 func (w *Writer) yieldIfSet() {
-	if w.options.Yield != nil {
+	if w.unyieldedBytes = 0; w.options.Yield != nil {
 		w.options.Yield()
 	}
 }
