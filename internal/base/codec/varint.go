@@ -39,3 +39,9 @@ func AppendLongUvarint(buffer []byte, value uint64) []byte {
 func AppendLongVarint(buffer []byte, value int64) []byte {
 	return AppendLongUvarint(buffer, uint64(value<<1^value>>63))
 }
+
+// GetUvarintSize returns the number of bytes that binary.AppendUvarint appends.
+func GetUvarintSize(value uint64) int { return (bits.Len64(value|1)-1)*37>>8 + 1 }
+
+// GetVarintSize returns the number of bytes that binary.AppendVarint appends.
+func GetVarintSize(value int64) int { return GetUvarintSize(uint64(value<<1 ^ value>>63)) }

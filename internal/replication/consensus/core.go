@@ -52,7 +52,7 @@ type Core struct {
 
 // Reset makes c a follower that knows no leader.
 func (c *Core) Reset(config Config) {
-	*c = Core{id: config.ID, log: entryLog{compacted: config.Applied, pool: config.Pool}, state: config.HardState, applied: config.Applied.Index}
+	*c = Core{id: config.ID, log: entryLog{compacted: config.Applied, pool: config.Pool, stage: config.Stage}, state: config.HardState, applied: config.Applied.Index}
 	c.log.buffer = c.log.inlineBuffer[:0]
 	c.setMembers(config.Members)
 	if config.OwnsEntries && len(config.Entries) > len(c.log.inlineBuffer) {
@@ -323,6 +323,7 @@ func (c *Core) GetNextCommitted() (Entry, bool) {
 	if c.applied >= min(c.state.Commit, c.writtenIndex) {
 		return Entry{}, false
 	}
+	c.UnstageEntries()
 	return c.log.buffer[c.log.getBufferIndex(c.applied)], true
 }
 

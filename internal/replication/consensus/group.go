@@ -128,6 +128,8 @@ type Config struct {
 	OwnsEntries bool
 	// Pool, if set, supplies the memory of entries' data and gets it back when they are compacted.
 	Pool *BufferPool
+	// Stage is required if the owner stages entries.
+	Stage EntryStage
 }
 
 // Group is one replica's Raft state machine, with pre-vote, joint configurations, learners, leader transfer and ReadIndex.

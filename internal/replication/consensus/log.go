@@ -20,10 +20,13 @@ type entryLog struct {
 	compacted Position
 	packed    *packedLog
 	// buffer holds the entries from offset on.
-	buffer    []Entry
-	offset    int
-	dataBytes int64
-	pool      *BufferPool
+	buffer []Entry
+	offset int
+	// stagedCount is the number of entries that stage holds. buffer then holds none.
+	stagedCount int
+	dataBytes   int64
+	pool        *BufferPool
+	stage       EntryStage
 	// inlineBuffer is buffer while the range's traffic is low enough.
 	inlineBuffer [8]Entry
 }
@@ -38,12 +41,12 @@ func sumDataBytes(entries []Entry) (total int64) {
 }
 
 func (l *entryLog) getLastIndex() keyspace.LogIndex {
-	return l.compacted.Index + keyspace.LogIndex(len(l.buffer)-l.offset)
+	return l.compacted.Index + keyspace.LogIndex(len(l.buffer)-l.offset+l.stagedCount)
 }
 
 func (l *entryLog) getLastPosition() Position {
 	if len(l.buffer) == l.offset {
-		return l.compacted
+		return Position{Index: l.getLastIndex(), Term: l.compacted.Term}
 	}
 	last := &l.buffer[len(l.buffer)-1]
 	return Position{Index: last.Index, Term: last.Term}
@@ -66,7 +69,7 @@ func (l *entryLog) getTerm(index keyspace.LogIndex) (keyspace.Term, bool) {
 	switch start := l.getStart(); {
 	case index < start.Index || index > l.getLastIndex():
 		return 0, false
-	case index == l.compacted.Index:
+	case index == l.compacted.Index || l.stagedCount > 0:
 		return l.compacted.Term, true
 	case index == start.Index:
 		return start.Term, true
@@ -94,6 +97,12 @@ func (l *entryLog) findPossibleMatch(index keyspace.LogIndex, term keyspace.Term
 
 // getEntries returns the entries with an index in (after, last], none of which may be packed.
 func (l *entryLog) getEntries(after, last keyspace.LogIndex) []Entry {
+	if l.stagedCount > 0 {
+		if after == last {
+			return nil
+		}
+		l.unstageEntries()
+	}
 	return slices.Clip(l.buffer[l.getBufferIndex(after):l.getBufferIndex(last)])
 }
 
@@ -108,11 +117,14 @@ func (l *entryLog) sumWireBytes(after, last keyspace.LogIndex) (byteCount int64)
 }
 
 func (l *entryLog) hasMembershipChange(after, last keyspace.LogIndex) bool {
-	return slices.ContainsFunc(l.getEntries(after, last), func(entry Entry) bool { return entry.IsMembershipChange })
+	return l.stagedCount == 0 && slices.ContainsFunc(l.getEntries(after, last), func(entry Entry) bool { return entry.IsMembershipChange })
 }
 
 // appendEntry replaces the log from entry.Index on.
 func (l *entryLog) appendEntry(entry Entry) {
+	if l.stagedCount > 0 {
+		l.unstageEntries()
+	}
 	if keptLength := l.getBufferIndex(entry.Index - 1); keptLength < len(l.buffer) {
 		l.dataBytes -= sumDataBytes(l.buffer[keptLength:])
 		l.buffer = slices.Delete(l.buffer, keptLength, len(l.buffer))
@@ -166,12 +178,17 @@ func (l *entryLog) compactPrefix(index keyspace.LogIndex) {
 	if index <= l.compacted.Index {
 		return
 	}
+	if l.stagedCount > 0 {
+		l.stagedCount -= int(index - l.compacted.Index)
+		l.compacted.Index = index
+		return
+	}
 	dropped := l.getEntries(l.compacted.Index, index)
 	l.compacted = Position{Index: index, Term: dropped[len(dropped)-1].Term}
 	l.dataBytes -= sumDataBytes(dropped)
 	l.offset += len(dropped)
 	for i := range dropped {
-		l.pool.recycleBuffer(dropped[i].Data)
+		l.pool.Recycle(dropped[i].Data)
 		dropped[i].Data = nil
 	}
 	switch kept := l.buffer[l.offset:]; {

@@ -30,6 +30,9 @@ func isJoint(members []keyspace.Replica) bool {
 
 // ListUnappliedMembershipChanges includes uncommitted entries. Their data is valid until the next call on the Core.
 func (c *Core) ListUnappliedMembershipChanges() (entries []Entry) {
+	if c.log.stagedCount > 0 {
+		return nil
+	}
 	for _, entry := range c.log.getEntries(c.applied, c.log.getLastIndex()) {
 		if entry.IsMembershipChange {
 			entries = append(entries, entry)

@@ -71,11 +71,12 @@ func (p *BufferPool) Grow(buffer []byte, size int) []byte {
 		return slices.Grow(buffer, size)
 	}
 	grown := append(p.Take(len(buffer)+size), buffer...)
-	p.recycleBuffer(buffer)
+	p.Recycle(buffer)
 	return grown
 }
 
-func (p *BufferPool) recycleBuffer(buffer []byte) {
+// Recycle takes a buffer to which nothing else refers.
+func (p *BufferPool) Recycle(buffer []byte) {
 	sizeIndex, capacity := findBufferSize(cap(buffer))
 	if p == nil || cap(buffer) != capacity || sizeIndex >= bufferSizeCount {
 		return

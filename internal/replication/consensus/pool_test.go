@@ -30,10 +30,10 @@ func TestEverySizeIsReusedWithBoundedSpareCapacity(t *testing.T) {
 		if spareBytes := cap(buffer) - size; spareBytes > max(size/4, bufferSizeStep) {
 			t.Fatalf("a buffer for %d bytes has %d spare bytes", size, spareBytes)
 		}
-		pool.recycleBuffer(buffer)
+		pool.Recycle(buffer)
 		if reused := pool.Take(size)[:size]; &reused[0] != &buffer[0] || !isReusable(buffer) {
 			t.Fatalf("a buffer for %d bytes was not reused", size)
 		}
-		pool.recycleBuffer(buffer)
+		pool.Recycle(buffer)
 	}
 }

@@ -35,6 +35,9 @@ func (c *Core) PrefetchEntries() { prefetch.LoadSlice(c.log.buffer[c.log.offset:
 // PrefetchCommitted starts loading the data of the first entries that are committed but not applied.
 func (c *Core) PrefetchCommitted() {
 	const maxEntryCount = 16
+	if c.log.stagedCount > 0 {
+		return
+	}
 	entries := c.log.buffer[c.log.getBufferIndex(c.applied):]
 	for i := range min(c.CountCommitted(), maxEntryCount) {
 		prefetch.LoadSlice(entries[i].Data)

@@ -186,7 +186,7 @@ func (c *Core) handleAcknowledgement(p *memberProgress, index keyspace.LogIndex)
 		p.next = max(p.next, index+1)
 		p.releaseWindow(p.inflightBytes)
 	default:
-		p.releaseWindow(int32(c.log.sumWireBytes(p.match, index)))
+		p.releaseWindow(c.sumReleasedBytes(p, index))
 	}
 	if p.match = index; index > c.state.Commit {
 		c.advanceCommit()

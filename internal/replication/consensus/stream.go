@@ -42,19 +42,20 @@ func (c *Core) isWrittenUpTo(index keyspace.LogIndex) bool {
 
 // PrepareStreamAppend reports whether the next Output would write one entry and send only that entry, and then describes it in a and nodes.
 // One of the followers is a voter, so the leader cannot commit alone. The call changes nothing. a.Data is valid until the next call on the Core.
+// The owner supplies that of a staged entry.
 func (c *Core) PrepareStreamAppend(a *StreamAppend, nodes *FollowerNodes) bool {
 	previousIndex := c.log.getLastIndex() - 1
 	if c.role != RoleLeader || !c.isWrittenUpTo(previousIndex) || c.state.Commit > previousIndex {
 		return false
 	}
-	entry, followerCount, hasVoter := &c.log.buffer[len(c.log.buffer)-1], 0, false
+	followerCount, hasVoter := 0, false
 	a.Followers, *nodes = [MaxStreamFollowerCount]keyspace.ReplicaID{}, FollowerNodes{}
 	for memberIndex := range c.leadership.progress {
 		p := &c.leadership.progress[memberIndex]
 		if p.id == c.id || p.mode == modeSnapshot || p.mode == modeProbe && p.isPaused {
 			continue
 		}
-		if p.mode != modeStream || p.next != entry.Index || p.getSendableBytes() <= 0 || followerCount == MaxStreamFollowerCount {
+		if p.mode != modeStream || p.next != previousIndex+1 || p.getSendableBytes() <= 0 || followerCount == MaxStreamFollowerCount {
 			return false
 		}
 		index, nodeID := followerCount, c.members[memberIndex].NodeID
@@ -64,7 +65,12 @@ func (c *Core) PrepareStreamAppend(a *StreamAppend, nodes *FollowerNodes) bool {
 		nodes[index], a.Followers[index] = nodeID, p.id
 		followerCount, hasVoter = followerCount+1, hasVoter || c.members[memberIndex].Role == keyspace.RoleVoter
 	}
-	a.Leader, a.Term, a.PreviousIndex, a.Commit, a.Data = c.id, c.state.Term, previousIndex, c.state.Commit, entry.Data
+	a.Leader, a.Term, a.PreviousIndex, a.Commit = c.id, c.state.Term, previousIndex, c.state.Commit
+	if c.log.stagedCount > 0 {
+		return hasVoter
+	}
+	entry := &c.log.buffer[len(c.log.buffer)-1]
+	a.Data = entry.Data
 	return hasVoter && !entry.IsMembershipChange
 }
 
@@ -106,7 +112,8 @@ func (c *Core) HasLeaderOutput() bool {
 	return false
 }
 
-// AcceptStreamAppend is Step and TakeOutput for an append that only extends the log of a follower of that leader. It refuses any other, without an effect.
+// AcceptStreamAppend and AppendStreamEntry are Step and TakeOutput for an append that only extends the log of a follower of that leader. It refuses any other, without an effect.
+// Between the two calls, the owner may only apply write entries and compact the log. It does not read a.Data.
 // The owner writes the entry with a.Term, a.Commit and vote. Once that write is synced, it may send the result of FillAcknowledgement.
 func (c *Core) AcceptStreamAppend(a *StreamAppend, followerIndex int) (vote keyspace.ReplicaID, isAccepted bool) {
 	isFollower := c.role == RoleFollower && c.id == a.Followers[followerIndex] && c.leader == a.Leader && c.state.Term == a.Term
@@ -114,7 +121,12 @@ func (c *Core) AcceptStreamAppend(a *StreamAppend, followerIndex int) (vote keys
 		a.Commit < c.state.Commit || a.Commit > a.PreviousIndex || c.conflictIndex != 0 || c.hasUnknownFloor {
 		return 0, false
 	}
-	c.log.appendCopy(Entry{Index: a.PreviousIndex + 1, Term: a.Term, Data: a.Data})
-	c.writtenIndex, c.state.Commit, c.written.Commit = a.PreviousIndex+1, a.Commit, a.Commit
+	c.state.Commit, c.written.Commit = a.Commit, a.Commit
 	return c.state.Vote, true
+}
+
+// AppendStreamEntry appends the entry of the last AcceptStreamAppend. The log then owns data.
+func (c *Core) AppendStreamEntry(data []byte) {
+	c.log.appendEntry(Entry{Index: c.writtenIndex + 1, Term: c.state.Term, Data: data})
+	c.writtenIndex++
 }

@@ -37,6 +37,7 @@ func (c *streamingCore) Step(message *Message) {
 	case message.Kind == MessageAppend && c.isOutputNext && len(message.Entries) == 1 && message.LogTerm == message.Term && !message.Entries[0].IsMembershipChange:
 		a.Leader, a.Followers[1], a.PreviousIndex, a.Data = message.From, message.To, message.Index, message.Entries[0].Data
 		if vote, isAccepted := c.AcceptStreamAppend(&a, 1); isAccepted {
+			c.AppendStreamEntry(slices.Clone(a.Data))
 			c.counts.accepted.Add(1)
 			c.accepted = newStreamOutput(&a, vote)
 			c.accepted.SyncedMessages = make([]Message, 1)

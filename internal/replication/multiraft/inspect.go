@@ -74,15 +74,17 @@ func (d *EnvelopeDecoder) decodeStreamMessage(envelopes []replica.Envelope, body
 		return envelopes, nil
 	}
 	appends, err := new(stream.Decoder).DecodeFrame(message.Body)
+	var kept []stream.Append
 	for i := range appends {
 		envelopes = append(envelopes, replica.Envelope{})
-		fillAppend(&envelopes[len(envelopes)-1], &consensus.Message{}, &appends[i], message.FollowerIndex)
+		fillAppend(&envelopes[len(envelopes)-1], &consensus.Message{}, &appends[i].Append, message.FollowerIndex)
 		appends[i].Data = nil
+		kept = append(kept, appends[i].Append)
 	}
 	if d.frames == nil {
 		d.frames = map[stream.FrameID][]stream.Append{}
 	}
-	d.frames[message.FrameID] = appends
+	d.frames[message.FrameID] = kept
 	return envelopes, err
 }
 

@@ -64,7 +64,7 @@ func (e *frameExpander) expandFrame(body []byte) ([]byte, error) {
 	var envelope replica.Envelope
 	e.envelopes = e.envelopes[:0]
 	for i := range appends {
-		fillAppend(&envelope, &e.message, &appends[i], message.FollowerIndex)
+		fillAppend(&envelope, &e.message, &appends[i].Append, message.FollowerIndex)
 		e.envelopes = appendEnvelope(e.envelopes, &envelope)
 	}
 	return e.envelopes, err
@@ -90,7 +90,7 @@ func (w *worker) deliverStreamMessage(from keyspace.NodeID, body []byte) {
 // deliverFrame logs a frame for the followers that accept their appends. The other appends become ordinary messages.
 func (w *worker) deliverFrame(from keyspace.NodeID, message *stream.Message) error {
 	receiver := &w.receiver
-	appends, err := receiver.decoder.DecodeFrame(message.Body)
+	appends, err := receiver.decoder.ParseFrame(message.Body)
 	if err != nil {
 		return err
 	}
@@ -105,7 +105,8 @@ func (w *worker) deliverFrame(from keyspace.NodeID, message *stream.Message) err
 	w.current.outbox.addStreamMessage(from, message)
 	for i := range appends {
 		if a := &appends[i]; !receiver.accepted.Contains(i) && w.manager.getWorker(a.RangeID) == w {
-			fillAppend(&w.envelope, &w.message, a, message.FollowerIndex)
+			receiver.decoder.EncodeData(a)
+			fillAppend(&w.envelope, &w.message, &a.Append, message.FollowerIndex)
 			w.deliverEnvelope(from, &w.envelope)
 		}
 	}
@@ -114,23 +115,27 @@ func (w *worker) deliverFrame(from keyspace.NodeID, message *stream.Message) err
 }
 
 // admitFrame reports whether the node has space for a whole frame.
-func (w *worker) admitFrame(appends []stream.Append) bool {
+func (w *worker) admitFrame(appends []stream.ParsedAppend) bool {
 	var byteCount int64
 	for i := range appends {
-		byteCount += int64(len(appends[i].Data))
+		byteCount += int64(appends[i].Batch.Size)
 	}
 	return w.admitAppend(byteCount)
 }
 
 // acceptAppends logs nothing else meanwhile, so the frame precedes the later log updates of its ranges.
-func (w *worker) acceptAppends(from keyspace.NodeID, appends []stream.Append, followerIndex int) {
+func (w *worker) acceptAppends(from keyspace.NodeID, appends []stream.ParsedAppend, followerIndex int) {
 	receiver, targets, mayBeOldCopy := &w.receiver, w.targets, w.manager.peers.MayBeOldCopy()
 	for i := range appends {
 		targets = append(targets, eventTarget{rangeID: appends[i].RangeID, lines: followerLines})
 	}
 	w.guessReplicas(targets)
 	loadReplica := func(index int) { targets[index].prefetchReplica() }
-	loadQueues := func(index int) { targets[index].prefetchQueues() }
+	loadQueues := func(index int) {
+		if s := targets[index].hostedReplica; s != nil {
+			s.inlineReplica.PrefetchAppend(appends[index].Batch.Size)
+		}
+	}
 	for index := range prefetch.Iterate(len(targets), loadReplica, loadQueues) {
 		a := &appends[index]
 		s := w.hostedReplicas.findReplica(a.RangeID)
@@ -138,7 +143,7 @@ func (w *worker) acceptAppends(from keyspace.NodeID, appends []stream.Append, fo
 			receiver.votes = receiver.votes.AddRefused()
 			continue
 		}
-		vote, isAccepted := s.replica.AcceptStreamAppend(a, followerIndex)
+		vote, isAccepted := s.replica.AcceptStreamAppend(a, followerIndex, &w.scratch)
 		if !isAccepted {
 			receiver.votes = receiver.votes.AddRefused()
 			continue

@@ -27,7 +27,7 @@ type streamSender struct {
 	epoch  uint16
 	window frameWindow
 
-	next       stream.Append
+	next       stream.ParsedAppend
 	nodes      consensus.FollowerNodes
 	compressed []byte
 }
@@ -35,8 +35,8 @@ type streamSender struct {
 // streamEntry moves a leader's new entry to a frame, if that is all that it has to log and to append.
 func (w *worker) streamEntry(s *hostedReplica) (isStreamed bool) {
 	sender := &w.sender
-	a := &sender.next
-	if !s.replica.PrepareStreamAppend(a, &sender.nodes) {
+	a := &sender.next.Append
+	if !s.replica.PrepareStreamAppend(&sender.next, &sender.nodes, &w.scratch) {
 		return false
 	}
 	frame := sender.ensureFrame()
@@ -48,7 +48,7 @@ func (w *worker) streamEntry(s *hostedReplica) (isStreamed bool) {
 		w.closeFrames()
 		frame = sender.ensureFrame()
 	}
-	frame.encoder.AddAppend(a)
+	frame.encoder.AddAppend(a, &sender.next.Batch)
 	vote, token := s.replica.TakeStreamAppend(a)
 	frame.votes, a.Data = frame.votes.AddAccepted(vote), nil
 	frame.sent.entries = append(frame.sent.entries, sentEntry{syncWaiter{s, token}, *a})

@@ -26,27 +26,78 @@ type BatchColumns struct {
 	id             kv.OperationID
 }
 
-// readWriteBody returns what follows the stamp of a write.
-func readWriteBody(reader *codec.Reader, kind WriteKind) []byte {
-	start := reader.GetRemaining()
-	if readKeyAndValue(reader, kind); kind == WriteAtomic {
-		readAtomicSuffix(reader)
-	}
-	return start[:len(start)-len(reader.GetRemaining())]
+// ParsedWrite is a Write inside a batch or a column, whose memory its slices alias.
+type ParsedWrite struct {
+	Write
+	// body is the encoded write from its key on.
+	body []byte
 }
 
-// SplitBatch appends a valid write batch to the columns.
-func (c *BatchColumns) SplitBatch(headers, bodies, batch []byte) (_, _ []byte) {
-	reader, flagsIndex := codec.NewReader(batch[1:]), len(headers)
+// WriteBatch is a parsed write batch.
+type WriteBatch struct {
+	Horizon kv.DeduplicationTime
+	Writes  []ParsedWrite
+	// Size is the length of its encoding.
+	Size int
+}
+
+// readBody reads what follows the stamp of a write.
+func (w *ParsedWrite) readBody(reader *codec.Reader) {
+	start := reader.GetRemaining()
+	if w.Kind == WritePut {
+		w.Key, w.Value = reader.ReadBytesPair()
+	} else if w.Key, w.Value = readKeyAndValue(reader, w.Kind); w.Kind == WriteAtomic {
+		readAtomicSuffix(reader)
+	}
+	w.body = start[:len(start)-len(reader.GetRemaining())]
+}
+
+// extendWrites adds an element with an arbitrary value.
+func extendWrites(writes []ParsedWrite) []ParsedWrite {
+	if len(writes) == cap(writes) {
+		return append(writes, ParsedWrite{})
+	}
+	return writes[:len(writes)+1]
+}
+
+// Parse overwrites b with a valid write batch, and reuses the memory of b.Writes.
+func (b *WriteBatch) Parse(data []byte) {
+	reader := codec.NewReader(data[1:])
+	b.Horizon, b.Writes, b.Size = kv.DeduplicationTime(reader.ReadVarint()), b.Writes[:0], len(data)
+	for reader.HasMore() {
+		b.Writes = extendWrites(b.Writes)
+		write := &b.Writes[len(b.Writes)-1]
+		kind, id, stamp := readWriteHeader(&reader)
+		write.Kind, write.ID, write.DeduplicationTime = kind, id, kv.DeduplicationTime(stamp)
+		write.readBody(&reader)
+	}
+}
+
+// AppendEncoded is the inverse of Parse.
+func (b *WriteBatch) AppendEncoded(buffer []byte) []byte {
+	buffer = BeginWriteBatch(buffer, b.Horizon)
+	for i := range b.Writes {
+		write := &b.Writes[i]
+		buffer = append(appendWriteHeader(buffer, write.Kind, write.ID, write.DeduplicationTime), write.body...)
+	}
+	return buffer
+}
+
+// SplitBatch appends a batch to the columns.
+func (c *BatchColumns) SplitBatch(headers, bodies []byte, batch *WriteBatch) (_, _ []byte) {
+	flagsIndex := len(headers)
 	headers = append(headers, 0)
-	if horizon := reader.ReadVarint(); horizon != c.horizon {
+	if horizon := int64(batch.Horizon); horizon != c.horizon {
 		headers, c.horizon = binary.AppendVarint(headers, horizon-c.horizon), horizon
 		headers[flagsIndex] = hasHorizonFlag
 	}
-	for reader.HasMore() {
-		kind, id, stamp := readWriteHeader(&reader)
-		flags, client, sequence := byte(kind), id.Client, id.Sequence
-		bodies = append(bodies, readWriteBody(&reader, kind)...)
+	for i := range batch.Writes {
+		write := &batch.Writes[i]
+		if i > 0 {
+			flagsIndex, headers = len(headers), append(headers, 0)
+		}
+		flags, client, sequence, stamp := byte(write.Kind), write.ID.Client, write.ID.Sequence, int64(write.DeduplicationTime)
+		bodies = append(bodies, write.body...)
 		if client != c.id.Client {
 			headers, flags = binary.LittleEndian.AppendUint64(headers, client), flags|hasClientFlag
 		}
@@ -57,24 +108,20 @@ func (c *BatchColumns) SplitBatch(headers, bodies, batch []byte) (_, _ []byte) {
 			headers, flags = binary.AppendVarint(headers, stamp-c.stamp), flags|hasStampFlag
 		}
 		c.id.Client, c.id.Sequence, c.stamp = client, sequence, stamp
-		if headers[flagsIndex] |= flags; reader.HasMore() {
-			flagsIndex, headers = len(headers), append(headers, 0)
-		}
+		headers[flagsIndex] |= flags
 	}
 	headers[flagsIndex] |= isLastFlag
 	return headers, bodies
 }
 
-// JoinBatch appends the next batch of the columns to buffer. The caller checks the errors of both readers.
-func (c *BatchColumns) JoinBatch(buffer []byte, headers, bodies *codec.Reader) []byte {
-	flags := headers.ReadUint8()
+// ReadBatch overwrites batch with the next batch of the columns, whose writes it appends to writes. The caller checks the errors of both readers.
+func (c *BatchColumns) ReadBatch(batch *WriteBatch, writes []ParsedWrite, headers, bodies *codec.Reader) []ParsedWrite {
+	flags, firstIndex := headers.ReadUint8(), len(writes)
 	if flags&hasHorizonFlag != 0 {
 		c.horizon += headers.ReadVarint()
 	}
-	if buffer = BeginWriteBatch(buffer, kv.DeduplicationTime(c.horizon)); flags&^hasHorizonFlag == isLastFlag {
-		return buffer
-	}
-	for ; bodies.GetError() == nil; flags = headers.ReadUint8() {
+	size := 1 + codec.GetVarintSize(c.horizon)
+	for isLast := flags&^hasHorizonFlag == isLastFlag; !isLast; {
 		if flags&hasClientFlag != 0 {
 			c.id.Client = headers.ReadUint64()
 		}
@@ -84,11 +131,15 @@ func (c *BatchColumns) JoinBatch(buffer []byte, headers, bodies *codec.Reader) [
 		if flags&hasStampFlag != 0 {
 			c.stamp += headers.ReadVarint()
 		}
-		kind := WriteKind(flags & writeKindMask)
-		buffer = append(appendWriteHeader(buffer, kind, c.id, kv.DeduplicationTime(c.stamp)), readWriteBody(bodies, kind)...)
-		if flags&isLastFlag != 0 {
-			break
+		writes = extendWrites(writes)
+		write := &writes[len(writes)-1]
+		write.Kind, write.ID.Client, write.ID.Sequence, write.DeduplicationTime = WriteKind(flags&writeKindMask), c.id.Client, c.id.Sequence, kv.DeduplicationTime(c.stamp)
+		write.readBody(bodies)
+		size += 1 + 8 + codec.GetUvarintSize(c.id.Sequence) + codec.GetVarintSize(c.stamp) + len(write.body)
+		if isLast = flags&isLastFlag != 0 || bodies.GetError() != nil; !isLast {
+			flags = headers.ReadUint8()
 		}
 	}
-	return buffer
+	batch.Horizon, batch.Writes, batch.Size = kv.DeduplicationTime(c.horizon), writes[firstIndex:], size
+	return writes
 }

@@ -30,18 +30,21 @@ func TestColumnsRestoreEachKindOfBatch(t *testing.T) {
 	}
 	var splitter, joiner BatchColumns
 	var headers, bodies []byte
+	var parsed WriteBatch
 	lastOffset := 0
 	for _, batch := range batches {
 		lastOffset = len(headers)
-		headers, bodies = splitter.SplitBatch(headers, bodies, batch)
+		parsed.Parse(batch)
+		headers, bodies = splitter.SplitBatch(headers, bodies, &parsed)
 	}
 	if size := len(headers) - lastOffset; size != 2 {
 		t.Errorf("the headers of two consecutive puts take %d bytes, expected 2", size)
 	}
 	headerReader, bodyReader := codec.NewReader(headers), codec.NewReader(bodies)
 	for index, expected := range batches {
-		if actual := joiner.JoinBatch(nil, &headerReader, &bodyReader); !bytes.Equal(actual, expected) {
-			t.Fatalf("batch %d is %x, expected %x", index, actual, expected)
+		joiner.ReadBatch(&parsed, nil, &headerReader, &bodyReader)
+		if actual := parsed.AppendEncoded(nil); !bytes.Equal(actual, expected) || parsed.Size != len(expected) {
+			t.Fatalf("batch %d is %x with size %d, expected %x", index, actual, parsed.Size, expected)
 		}
 	}
 	if headerReader.HasMore() || bodyReader.HasMore() || headerReader.GetError() != nil || bodyReader.GetError() != nil {

@@ -55,6 +55,9 @@ func (s *State) GetWriteScope() WriteScope {
 	}
 }
 
+// HasPlainWrites reports whether a new put or delete inside the span takes effect, and has no other effect than its record.
+func (s *WriteScope) HasPlainWrites() bool { return !s.IsFrozen && !s.IsRestoring && !s.HasFeed }
+
 // IsWriteBatch reports whether the data of a log entry is a write batch.
 func IsWriteBatch(data []byte) bool { return len(data) > 0 && data[0] == entryKindWriteBatch }
 
@@ -172,4 +175,13 @@ func applyWrite(deduplicator *Deduplicator, write *Write, sink Sink) (_ kv.Statu
 		sink.Delete(write.Key)
 	}
 	return kv.StatusOK, true
+}
+
+// RecordNewWrite is ApplyWriteBatch for one put or delete inside a scope with HasPlainWrites, except that the caller stores its key and value.
+// It returns false for a repeated or expired write, and then has only raised the horizon.
+func (d *Deduplicator) RecordNewWrite(horizon, stamp kv.DeduplicationTime, id kv.OperationID) (isNew bool) {
+	if d.raiseHorizon(horizon); stamp >= d.horizon {
+		_, isNew = d.recordWrite(stamp, id, false)
+	}
+	return isNew
 }

@@ -13,11 +13,15 @@ const accountingDivisor = 32
 
 func (r *Replica) applyCommitted(scratch *Scratch) {
 	for r.boundaryChange == nil && !r.isApplyPaused {
+		if r.group.CountStaged() > 0 && !r.isRemoved && (!r.isLeader || r.versions == nil) {
+			r.applyStaged(scratch)
+		}
 		entry, isCommitted := r.group.GetNextCommitted()
 		// A replica stops at its own removal: a later merge would not find its other half on this node.
 		if !isCommitted || r.isRemoved {
 			return
 		}
+		r.closeStage()
 		position := consensus.Position{Index: entry.Index, Term: entry.Term}
 		if r.scope.HasFeed {
 			r.advanceFeedEpoch(entry.Term)
@@ -64,9 +68,8 @@ func (r *Replica) applyWrites(position consensus.Position, data []byte, scratch 
 	if memtable.GetDataBytes() == 0 {
 		// A batch without effect leaves no memtable: a merge relies on a frozen replica staying flushed.
 		r.memtables = slices.Delete(r.memtables, 0, 1)
-	} else if growth := memtable.GetSize() - memtable.accountedBytes; growth > memtable.accountedBytes/accountingDivisor {
-		memtable.accountedBytes += growth
-		r.host.AddMemtableBytes(growth)
+	} else {
+		r.reportGrowth(memtable)
 	}
 	r.markApplied(position, nil)
 	if !r.isLeader {
@@ -74,6 +77,13 @@ func (r *Replica) applyWrites(position consensus.Position, data []byte, scratch 
 		r.getFreshStamp()
 	} else if r.takeProposal(position).callCount > 0 {
 		r.completeWrites(statuses)
+	}
+}
+
+func (r *Replica) reportGrowth(memtable *memtable) {
+	if growth := memtable.GetSize() - memtable.accountedBytes; growth > memtable.accountedBytes/accountingDivisor {
+		memtable.accountedBytes += growth
+		r.host.AddMemtableBytes(growth)
 	}
 }
 

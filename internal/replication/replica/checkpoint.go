@@ -50,6 +50,7 @@ func (r *Replica) BeginCheckpoint() Capture { return r.beginCheckpoint(nil) }
 func (r *Replica) BeginFlush() Capture { return r.beginCheckpoint(r.deduplicator.TakeSnapshot()) }
 
 func (r *Replica) beginCheckpoint(records *rangestate.RecordSnapshot) Capture {
+	r.closeStage()
 	for i := range r.memtables {
 		r.memtables[i].isCaptured = true
 	}
@@ -192,7 +193,7 @@ func (r *Replica) InstallCheckpoint(checkpoint *Checkpoint, hot HotTier) {
 
 func (r *Replica) loadCheckpoint(checkpoint *Checkpoint, hot HotTier) {
 	r.loadData(checkpoint, hot)
-	config := consensus.Config{ID: r.id, Applied: checkpoint.Applied, HardState: checkpoint.HardState, Entries: checkpoint.Entries, OwnsEntries: checkpoint.IsDisposable, Pool: r.pool}
+	config := consensus.Config{ID: r.id, Applied: checkpoint.Applied, HardState: checkpoint.HardState, Entries: checkpoint.Entries, OwnsEntries: checkpoint.IsDisposable, Pool: r.pool, Stage: (*entryStage)(r)}
 	if config.HardState.Term < checkpoint.Applied.Term {
 		config.HardState.Term, config.HardState.Vote = checkpoint.Applied.Term, 0
 	}

@@ -22,8 +22,13 @@ func (r *Replica) hasFrequentWrites() bool {
 func (r *Replica) canDeferApply() bool {
 	committedCount := r.group.CountCommitted()
 	expectsEvent := r.IsFollowing() && committedCount < int(r.persistedIndex-r.applied.Index)
-	return expectsEvent && committedCount < applyGroupLength &&
-		r.lastCommandIndex <= r.applied.Index && r.unappliedBytes <= maxDeferredBytes && r.hasFrequentWrites()
+	if !expectsEvent || r.lastCommandIndex > r.applied.Index || r.unappliedBytes > maxDeferredBytes {
+		return false
+	}
+	if r.group.CountStaged() > 0 {
+		return len(r.stage.writes) < stagedGroupLength
+	}
+	return committedCount < applyGroupLength && r.hasFrequentWrites()
 }
 
 // ApplyDeferredWrites applies what the last ProcessEvents left for later. It sends and persists nothing.

@@ -24,8 +24,12 @@ type memtable struct {
 // memtableList is newest first. Each memtable holds writes of one generation, all inside the replica's span.
 type memtableList []memtable
 
+func (l memtableList) hasMutable(generation keyspace.Generation) bool {
+	return len(l) > 0 && !l[0].isCaptured && l[0].GetGeneration() == generation
+}
+
 func (l *memtableList) getMutable(generation keyspace.Generation, expectedBytes int64) *memtable {
-	if len(*l) == 0 || (*l)[0].isCaptured || (*l)[0].GetGeneration() != generation {
+	if !l.hasMutable(generation) {
 		*l = slices.Insert(*l, 0, memtable{Memtable: engine.NewMemtable(generation)})
 		(*l)[0].SetExpectedBytes(expectedBytes)
 	}
@@ -64,6 +68,9 @@ func (l memtableList) takeSnapshots() []engine.MemtableSnapshot {
 // dropOldestMemtables removes memtables whose data is in hot tables now, or obsolete.
 func (r *Replica) dropOldestMemtables(count int) {
 	keptCount := len(r.memtables) - count
+	if keptCount == 0 {
+		r.closeStage()
+	}
 	for _, dropped := range r.memtables[keptCount:] {
 		r.host.AddMemtableBytes(-dropped.accountedBytes)
 		r.flushedBytes = max(dropped.GetDataBytes(), r.flushedBytes/2)

@@ -1,10 +1,14 @@
 package replica
 
-import "github.com/curlew-grid/tierkv/internal/base/prefetch"
+import (
+	"unsafe"
+
+	"github.com/curlew-grid/tierkv/internal/base/prefetch"
+)
 
 // ListFollowerFields returns the memory that a follower's append uses.
 func (r *Replica) ListFollowerFields() []prefetch.Interval {
-	return append(r.group.ListFollowerFields(), prefetch.NewInterval(&r.host, &r.state), prefetch.NewInterval(&r.applied, &r.deduplicator))
+	return append(r.group.ListFollowerFields(), prefetch.NewInterval(&r.host, &r.state), prefetch.NewInterval(&r.applied, &r.scope))
 }
 
 // ListLeaderFields returns the memory that a leader's events use.
@@ -20,10 +24,11 @@ func (r *Replica) ListProgressFields() []prefetch.Interval {
 // PrefetchEntries precedes PrefetchApply, and starts loading the parts of the replica that only Apply uses on a follower.
 func (r *Replica) PrefetchEntries() {
 	if !r.isLeader {
-		prefetch.LoadValue(&r.scope)
+		prefetch.LoadValue(&r.deduplicator)
 		prefetch.LoadValue(&r.memtables)
 		prefetch.LoadValue(&r.inlineMemtables)
 		r.group.PrefetchEntries()
+		prefetch.LoadAll(r.stage.writes)
 	}
 }
 
@@ -53,6 +58,16 @@ func (r *Replica) PrefetchQueues() {
 	}
 }
 
+// PrefetchAppend starts loading the memory that an entry of size bytes will fill.
+func (r *Replica) PrefetchAppend(size int) {
+	if r.stage.records.IsOpen() {
+		r.stage.records.Prefetch(size)
+		prefetch.LoadSpare(r.stage.writes, 2*unsafe.Sizeof(stagedWrite{}))
+	} else if !r.isLeader {
+		r.group.PrefetchQueues()
+	}
+}
+
 // PrefetchApply starts loading what Apply reads beyond the replica's own fields.
 func (r *Replica) PrefetchApply() {
 	r.group.PrefetchCommitted()
@@ -71,7 +86,7 @@ func (r *Replica) PrefetchApply() {
 
 // PrefetchMemtable follows PrefetchApply, and starts loading the memory that the write will fill.
 func (r *Replica) PrefetchMemtable() {
-	if len(r.memtables) > 0 {
+	if len(r.memtables) > 0 && !r.stage.records.IsOpen() {
 		r.memtables[0].Prefetch(r.estimateWriteCount())
 	}
 }

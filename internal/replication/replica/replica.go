@@ -69,8 +69,9 @@ type Replica struct {
 	// state is nil until a split or snapshot supplies data. setState keeps scope and isRemoved in step with it.
 	state        *rangestate.State
 	applied      consensus.Position
-	deduplicator rangestate.Deduplicator
+	stage        stagedLog
 	scope        rangestate.WriteScope
+	deduplicator rangestate.Deduplicator
 	// flushedBytes is the data of recent memtables, which the next will probably reach too.
 	flushedBytes    int64
 	memtables       memtableList
@@ -141,6 +142,7 @@ func (r *Replica) Initialize(host Host, options *Options, pool *consensus.Buffer
 }
 
 func (r *Replica) setState(state *rangestate.State) {
+	r.closeStage()
 	r.areMembersWitnessed = false
 	if r.state, r.tableUsage = state, (Usage{}); state != nil {
 		r.scope, r.isRemoved = state.GetWriteScope(), IsRemovedBy(&state.Descriptor, r.id, state)
@@ -203,6 +205,7 @@ func (r *Replica) HandleCall(call *kv.Call) {
 	case call.Kind.IsWrite():
 		r.load.recordOperations(call.Key, 1+EstimateExtraOperations(len(call.Value), 0))
 		r.handleWrite(call)
+		r.PrefetchAppend(len(r.writes.batch))
 	default:
 		if call.Kind != kv.KindRangeMethod {
 			r.load.recordOperations(call.Key, 1+EstimateExtraOperations(len(call.Value), 0))

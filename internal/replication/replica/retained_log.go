@@ -19,10 +19,10 @@ func (r *Replica) compactReplicatedLog() {
 	}
 	index := min(r.replicatedIndex, r.applied.Index)
 	if index < r.discardedIndex && !r.isLeader {
-		r.group.CompactLog(r.applied.Index - recentEntryCount)
+		r.compactLog(r.applied.Index - recentEntryCount)
 		return
 	}
-	if r.group.CompactLog(index); r.applied.Index-index < minPackedEntryCount {
+	if r.compactLog(index); r.applied.Index-index < minPackedEntryCount {
 		return
 	}
 	// Packing starts when a member is down, and lasts until that member has begun to catch up.
@@ -72,5 +72,11 @@ func (r *Replica) GetLogBytes() int64 { return r.group.GetLogMemoryBytes() }
 // CompactAppliedLog frees all applied entries. Members that lack some will need a snapshot.
 func (r *Replica) CompactAppliedLog() {
 	r.discardedIndex = r.applied.Index
-	r.group.CompactLog(r.applied.Index)
+	r.compactLog(r.applied.Index)
+}
+
+func (r *Replica) compactLog(index keyspace.LogIndex) {
+	if r.group.CompactLog(index); int(r.stage.entryCount) > r.group.CountStaged() {
+		r.trimStage()
+	}
 }

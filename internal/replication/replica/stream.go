@@ -3,29 +3,37 @@ package replica
 import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
-	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/stream"
 )
 
 // PrepareStreamAppend may precede ProcessEvents. It reports whether the replica is a leader whose only new entry is a write batch
 // that fits a frame, and then describes it in a and nodes. Unless TakeStreamAppend follows, ProcessEvents handles the entry.
-func (r *Replica) PrepareStreamAppend(a *stream.Append, nodes *consensus.FollowerNodes) bool {
-	if !r.isLeader || r.writes.batchCount == 0 || r.isSuspended {
+// The Data and the Batch of a are valid until the next event of a replica with the same pool.
+func (r *Replica) PrepareStreamAppend(a *stream.ParsedAppend, nodes *consensus.FollowerNodes, scratch *Scratch) bool {
+	writes := &r.writes
+	if !r.isLeader || writes.batchCount == 0 || r.isSuspended || len(writes.batch) > stream.MaxDataBytes {
 		return false
 	}
-	r.proposeBatch()
 	// Late acknowledgements have left this to the next event.
 	r.compactReplicatedLog()
+	a.Data = writes.batch
+	a.Batch.Parse(a.Data)
+	if byteCount := r.admitToStage(&a.Batch, scratch); byteCount > 0 && r.group.CanProposeStaged() && r.ensureStage(byteCount) {
+		r.stageBatch(&a.Batch)
+		r.pool.Recycle(a.Data)
+		r.addBatchProposal(r.group.ProposeStaged())
+	} else if !r.proposeBatch() {
+		return false
+	}
 	a.RangeID, a.GroupID, a.ReplicatedIndex = r.rangeID, r.groupID, r.replicatedIndex
-	return r.group.PrepareStreamAppend(&a.StreamAppend, nodes) && a.Term == r.term && a.PreviousIndex >= r.persistedIndex &&
-		len(a.Data) <= stream.MaxDataBytes && rangestate.IsWriteBatch(a.Data)
+	return r.group.PrepareStreamAppend(&a.StreamAppend, nodes) && a.Term == r.term && a.PreviousIndex >= r.persistedIndex
 }
 
 // TakeStreamAppend directly follows a successful PrepareStreamAppend. The host logs a with vote and sends it,
 // and after the sync passes token to MarkStreamSynced.
 func (r *Replica) TakeStreamAppend(a *stream.Append) (vote keyspace.ReplicaID, token SyncToken) {
 	vote, syncToken := r.group.TakeStreamAppend(&a.StreamAppend)
-	r.countStreamed(a)
+	r.countStreamed(a.PreviousIndex+1, len(a.Data))
 	r.creditBacklog([]consensus.Entry{{Data: a.Data}})
 	return vote, SyncToken{groupNumber: r.groupNumber, value: syncToken}
 }
@@ -72,18 +80,36 @@ func (r *Replica) isSteady(a *stream.Append) bool {
 // AcceptStreamAppend is HandleMessage and most of ProcessEvents for a follower in steady state that has no unprocessed event.
 // The host has admitted the entry. It logs a with vote, calls FinishEvents, and acknowledges a after the sync.
 // A refusal has no effect, and the host passes the append to HandleMessage.
-func (r *Replica) AcceptStreamAppend(a *stream.Append, followerIndex int) (vote keyspace.ReplicaID, isAccepted bool) {
+func (r *Replica) AcceptStreamAppend(parsed *stream.ParsedAppend, followerIndex int, scratch *Scratch) (vote keyspace.ReplicaID, isAccepted bool) {
+	a, batch := &parsed.Append, &parsed.Batch
 	if !r.isSteady(a) || a.PreviousIndex < r.persistedIndex || r.mustAbstain() {
 		return 0, false
 	}
-	if vote, isAccepted = r.group.AcceptStreamAppend(&a.StreamAppend, followerIndex); isAccepted {
-		r.replicatedIndex = max(r.replicatedIndex, a.ReplicatedIndex)
-		r.countStreamed(a)
+	if vote, isAccepted = r.group.AcceptStreamAppend(&a.StreamAppend, followerIndex); !isAccepted {
+		return 0, false
 	}
-	return vote, isAccepted
+	r.replicatedIndex = max(r.replicatedIndex, a.ReplicatedIndex)
+	if byteCount := r.admitToStage(batch, scratch); byteCount > 0 && (r.ensureStage(byteCount) || r.emptyLog(scratch) && r.ensureStage(byteCount)) {
+		r.stageBatch(batch)
+		r.group.AppendStagedEntry()
+	} else {
+		r.group.AppendStreamEntry(batch.AppendEncoded(r.pool.Take(batch.Size)))
+	}
+	r.countStreamed(a.PreviousIndex+1, batch.Size)
+	return vote, true
 }
 
-// countStreamed is countPersisted for a write batch that extends the log.
-func (r *Replica) countStreamed(a *stream.Append) {
-	r.unappliedBytes, r.persistedIndex = r.unappliedBytes+int64(len(a.Data)), a.PreviousIndex+1
+// emptyLog applies and compacts a follower's whole log, if it holds only write batches that are committed and that every member has.
+func (r *Replica) emptyLog(scratch *Scratch) (isTried bool) {
+	if r.replicatedIndex < r.persistedIndex || r.group.CountCommitted() < int(r.persistedIndex-r.applied.Index) || r.lastCommandIndex > r.applied.Index {
+		return false
+	}
+	r.applyCommitted(scratch)
+	r.compactReplicatedLog()
+	return true
+}
+
+// countStreamed is countPersisted for a write batch of size bytes that extends the log to index.
+func (r *Replica) countStreamed(index keyspace.LogIndex, size int) {
+	r.unappliedBytes, r.persistedIndex = r.unappliedBytes+int64(size), index
 }

@@ -215,16 +215,22 @@ func (r *Replica) scheduleBatch() {
 	r.host.ScheduleProcessing()
 }
 
-func (r *Replica) proposeBatch() {
-	writes := &r.writes
-	if writes.batchCount == 0 {
-		return
+func (r *Replica) proposeBatch() (isProposed bool) {
+	if r.writes.batchCount == 0 {
+		return false
 	}
-	position, isProposed := r.group.Propose(writes.batch)
-	if !isProposed {
+	position, isProposed := r.group.Propose(r.writes.batch)
+	if isProposed {
+		r.addBatchProposal(position)
+	} else {
 		r.refuseBatch()
-		return
 	}
+	return isProposed
+}
+
+// addBatchProposal follows the proposal of the open batch.
+func (r *Replica) addBatchProposal(position consensus.Position) {
+	writes := &r.writes
 	writes.proposals = append(writes.proposals, proposal{position: position, callCount: writes.batchCount})
 	writes.batch, writes.batchCount = nil, 0
 	r.host.ContinueTicks()

@@ -44,6 +44,12 @@ type Append struct {
 	consensus.StreamAppend
 }
 
+// ParsedAppend is an Append that has a Batch instead of its Data.
+type ParsedAppend struct {
+	Append
+	Batch rangestate.WriteBatch
+}
+
 // members holds the fields that most appends of a frame share.
 type members struct {
 	term      keyspace.Term
@@ -69,8 +75,8 @@ func (e *Encoder) HasCapacity(a *Append) bool {
 	return len(e.headers) == 0 || len(e.bodies)+len(a.Data) <= fullFrameBytes
 }
 
-// AddAppend copies a into the frame.
-func (e *Encoder) AddAppend(a *Append) {
+// AddAppend copies a into the frame. batch is its parsed Data.
+func (e *Encoder) AddAppend(a *Append, batch *rangestate.WriteBatch) {
 	commitDistance, replicatedDistance := uint64(a.PreviousIndex-a.Commit), uint64(a.PreviousIndex-a.ReplicatedIndex)
 	flags := byte(min(commitDistance, longDistance)<<commitShift | min(replicatedDistance, longDistance)<<replicatedShift)
 	headers := binary.AppendUvarint(binary.AppendUvarint(append(e.headers, 0), uint64(a.RangeID)), uint64(a.PreviousIndex))
@@ -88,7 +94,7 @@ func (e *Encoder) AddAppend(a *Append) {
 		headers, flags = appendMembers(headers, current), flags|hasMembersFlag
 	}
 	headers[len(e.headers)] = flags
-	e.headers, e.bodies = e.state.columns.SplitBatch(headers, e.bodies, a.Data)
+	e.headers, e.bodies = e.state.columns.SplitBatch(headers, e.bodies, batch)
 }
 
 func appendMembers(buffer []byte, m *members) []byte {
@@ -112,11 +118,28 @@ func (e *Encoder) FinishFrame(buffer []byte) []byte {
 // Decoder reads one frame at a time. Its zero value is ready.
 type Decoder struct {
 	bodies, batches []byte
-	appends         []Append
+	writes          []rangestate.ParsedWrite
+	appends         []ParsedAppend
 }
 
-// DecodeFrame returns the appends of a compressed frame, which are valid until the next call. An error wraps codec.ErrCorrupt.
-func (d *Decoder) DecodeFrame(frame []byte) ([]Append, error) {
+// DecodeFrame is ParseFrame, but also sets the Data of each append.
+func (d *Decoder) DecodeFrame(frame []byte) ([]ParsedAppend, error) {
+	appends, err := d.ParseFrame(frame)
+	for i := range appends {
+		d.EncodeData(&appends[i])
+	}
+	return appends, err
+}
+
+// EncodeData sets the Data of an append of the last frame.
+func (d *Decoder) EncodeData(a *ParsedAppend) {
+	offset := len(d.batches)
+	d.batches = a.Batch.AppendEncoded(d.batches)
+	a.Data = slices.Clip(d.batches[offset:])
+}
+
+// ParseFrame returns the appends of a compressed frame, which are valid until the next call. An error wraps codec.ErrCorrupt.
+func (d *Decoder) ParseFrame(frame []byte) ([]ParsedAppend, error) {
 	reader := codec.NewReader(frame)
 	headers := codec.NewReader(reader.ReadBytes())
 	size, err := s2.DecodedLen(reader.GetRemaining())
@@ -127,15 +150,14 @@ func (d *Decoder) DecodeFrame(frame []byte) ([]Append, error) {
 		return nil, fmt.Errorf("%w: decompress a stream frame: %w", codec.ErrCorrupt, err)
 	}
 	var state frameState
-	bodies, appends, batches := codec.NewReader(d.bodies), d.appends[:0], d.batches[:0]
+	bodies, appends, writes := codec.NewReader(d.bodies), d.appends[:0], d.writes[:0]
 	for headers.HasMore() && bodies.GetError() == nil {
 		appends = slices.Grow(appends, 1)[:len(appends)+1]
-		a, offset := &appends[len(appends)-1], len(batches)
-		state.readHeader(&headers, a)
-		batches = state.columns.JoinBatch(batches, &headers, &bodies)
-		a.Data = slices.Clip(batches[offset:])
+		a := &appends[len(appends)-1]
+		state.readHeader(&headers, &a.Append)
+		a.Data, writes = nil, state.columns.ReadBatch(&a.Batch, writes, &headers, &bodies)
 	}
-	if d.appends, d.batches = appends, batches; bodies.HasMore() {
+	if d.appends, d.writes, d.batches = appends, writes, d.batches[:0]; bodies.HasMore() {
 		bodies.MarkCorrupt()
 	}
 	if err := cmp.Or(headers.GetError(), bodies.GetError()); err != nil {

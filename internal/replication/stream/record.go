@@ -47,7 +47,7 @@ func (d *Decoder) ReadLoggedFrame(reader *codec.Reader, visit func(a *Append, id
 		return err
 	}
 	for i := range appends {
-		a := &appends[i]
+		a := &appends[i].Append
 		id := a.Leader
 		if memberIndex != LeaderIndex {
 			id = a.Followers[memberIndex]

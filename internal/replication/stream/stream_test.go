@@ -30,18 +30,30 @@ func listTestAppends() []Append {
 	return []Append{newTestAppend(7, 6, []byte("a"), 2, 3), newTestAppend(300, 1<<44, nil, 9, 2, 70000, 4), newTestAppend(8, 6, make([]byte, 200), 3)}
 }
 
-func encodeFrame(appends []Append) []byte {
+func newEncoder(appends []Append) *Encoder {
 	var encoder Encoder
+	var batch rangestate.WriteBatch
 	for i := range appends {
-		encoder.AddAppend(&appends[i])
+		batch.Parse(appends[i].Data)
+		encoder.AddAppend(&appends[i], &batch)
 	}
-	return encoder.FinishFrame(nil)
+	return &encoder
+}
+
+func encodeFrame(appends []Append) []byte { return newEncoder(appends).FinishFrame(nil) }
+
+func decodeFrame(decoder *Decoder, frame []byte) (appends []Append, _ error) {
+	parsed, err := decoder.DecodeFrame(frame)
+	for i := range parsed {
+		appends = append(appends, parsed[i].Append)
+	}
+	return appends, err
 }
 
 func TestFrameKeepsItsAppends(t *testing.T) {
 	var decoder Decoder
 	for _, expected := range [][]Append{listTestAppends(), {newTestAppend(7, 6, make([]byte, MaxDataBytes-100), 2)}, listTestAppends()[1:]} {
-		if actual, err := decoder.DecodeFrame(encodeFrame(expected)); err != nil || !reflect.DeepEqual(actual, expected) {
+		if actual, err := decodeFrame(&decoder, encodeFrame(expected)); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("decoded %+v with error %v, expected %+v", actual, err, expected)
 		}
 	}
@@ -70,16 +82,13 @@ func requireCorrupt(t *testing.T, err error) {
 
 // FuzzDecodeFrame mutates the columns before their compression.
 func FuzzDecodeFrame(f *testing.F) {
-	var encoder Encoder
-	for _, a := range listTestAppends() {
-		encoder.AddAppend(&a)
-	}
+	encoder := newEncoder(listTestAppends())
 	f.Add(encoder.headers, encoder.bodies)
 	f.Fuzz(func(t *testing.T, headers, bodies []byte) {
-		expected, err := new(Decoder).DecodeFrame((&Encoder{headers: headers, bodies: bodies}).FinishFrame(nil))
+		expected, err := decodeFrame(new(Decoder), (&Encoder{headers: headers, bodies: bodies}).FinishFrame(nil))
 		if err != nil {
 			requireCorrupt(t, err)
-		} else if actual, err := new(Decoder).DecodeFrame(encodeFrame(expected)); err != nil || !reflect.DeepEqual(actual, expected) {
+		} else if actual, err := decodeFrame(new(Decoder), encodeFrame(expected)); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("decoded %+v with error %v, expected %+v", actual, err, expected)
 		}
 	})

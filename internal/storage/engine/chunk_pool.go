@@ -50,6 +50,7 @@ func recycleChunk(chunk []byte) {
 func (m *Memtable) Release() {
 	switch count := m.snapshotCount.Add(-1); {
 	case count == -1:
+		m.requireClosedStage()
 		for _, chunk := range m.closedChunks {
 			recycleChunk(chunk)
 		}

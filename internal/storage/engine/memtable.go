@@ -129,6 +129,7 @@ type Memtable struct {
 	indexed       arenaPosition
 	slots         []uint64
 	usedSlots     int
+	hasOpenStage  bool
 	generation    keyspace.Generation
 	oldestWriteAt int64
 	// deletions numbers each range deletion with the location that follows all earlier records.
@@ -188,7 +189,8 @@ func (m *Memtable) appendRecord(key, value []byte, valueLength uint32) {
 	if len(key) > math.MaxUint16 {
 		panic(fmt.Sprintf("memtable key of %d bytes exceeds the limit of %d", len(key), math.MaxUint16))
 	}
-	size := recordHeaderSize + len(key) + len(value)
+	m.requireClosedStage()
+	size := GetRecordSize(key, value)
 	if len(m.openChunk)+size > min(cap(m.openChunk), maxChunkSize) {
 		m.startChunk(size)
 	}
@@ -196,21 +198,31 @@ func (m *Memtable) appendRecord(key, value []byte, valueLength uint32) {
 	chunk := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint16(m.openChunk, uint16(len(key))), valueLength)
 	m.openChunk = append(append(chunk, key...), value...)
 	m.chunkBytes += int64(cap(m.openChunk) - oldCapacity)
+	m.countRecord(len(key) + len(value))
+}
+
+// countRecord follows the append of a record whose key and value have dataBytes.
+func (m *Memtable) countRecord(dataBytes int) {
 	m.recordCount++
-	m.dataBytes += int64(len(key) + len(value))
+	m.dataBytes += int64(dataBytes)
 	if m.recordCount-m.indexed.recordCount > maxUnindexedCount {
 		m.updateIndex()
 	}
 }
 
-// startChunk opens a chunk for a record of recordSize.
-func (m *Memtable) startChunk(recordSize int) {
+// closeChunk precedes the replacement of the open chunk.
+func (m *Memtable) closeChunk() {
 	if len(m.openChunk) > 0 {
 		if m.closedChunks == nil && m.expectedBytes > 0 {
 			m.closedChunks = chunkListPool.Take(1 + int(m.expectedBytes)*5/4/max(cap(m.openChunk), 1<<10))
 		}
 		m.closedChunks = append(m.closedChunks, m.openChunk)
 	}
+}
+
+// startChunk opens a chunk for a record of recordSize.
+func (m *Memtable) startChunk(recordSize int) {
+	m.closeChunk()
 	if recordSize > maxChunkSize {
 		// The record's append allocates its chunk, which saves clearing that first.
 		m.openChunk = nil
