@@ -13,6 +13,10 @@ const (
 	maxReusedBufferSize = 1 << 10
 	// maxIdleWriteCount is the most unused writes that a Writer keeps while none is pending.
 	maxIdleWriteCount = 4096
+	// After a backlog, every discardInterval-th write discards an excess one, so that the collector and the CPU cache do not keep paying for it.
+	discardInterval = 4
+	// The slots are halved while fewer than one in sparseSlotDivisor is used.
+	sparseSlotDivisor = 16
 )
 
 // writeTable finds the newest pending write of a key, and reuses the writes that have had their result.
@@ -25,6 +29,8 @@ type writeTable struct {
 	usedCount int
 	// released collects writes until unused is empty. Then they swap, so that the next writes to reuse are known early enough to be prefetched.
 	unused, released []*pendingWrite
+	// The difference of these counts is the number of pending writes.
+	takenCount, releasedCount uint64
 }
 
 type writeSlot struct {
@@ -36,9 +42,23 @@ func (t *writeTable) getSlot(index uint64) *writeSlot { return &t.slots[index&ui
 
 // takeUnused returns a write that is not in the table, and starts loading the slot of keyHash.
 func (t *writeTable) takeUnused(keyHash uint64) *pendingWrite {
+	if t.takenCount++; t.takenCount%discardInterval == 0 && t.hasExcessWrites() {
+		t.popUnused()
+		if len(t.slots) > max(sparseSlotDivisor*t.usedCount, minSlotCount) {
+			t.resizeSlots(len(t.slots) / 2)
+		}
+	}
 	if len(t.slots) > 0 {
 		prefetch.LoadValue(t.getSlot(keyHash))
 	}
+	return t.popUnused()
+}
+
+func (t *writeTable) hasExcessWrites() bool {
+	return len(t.unused)+len(t.released) > maxIdleWriteCount+int(t.takenCount-t.releasedCount)
+}
+
+func (t *writeTable) popUnused() *pendingWrite {
 	if len(t.unused) == 0 {
 		t.unused, t.released = t.released, t.unused
 	}
@@ -60,7 +80,7 @@ func (t *writeTable) takeUnused(keyHash uint64) *pendingWrite {
 // replaceNewest makes write the newest of its key, and returns the previous one if that is pending.
 func (t *writeTable) replaceNewest(write *pendingWrite) (previous *pendingWrite) {
 	if 2*t.usedCount >= len(t.slots) {
-		t.growSlots()
+		t.resizeSlots(max(2*len(t.slots), minSlotCount))
 	}
 	for index := write.keyHash; ; index++ {
 		slot := t.getSlot(index)
@@ -83,9 +103,9 @@ func (t *writeTable) replaceNewest(write *pendingWrite) (previous *pendingWrite)
 	}
 }
 
-func (t *writeTable) growSlots() {
+func (t *writeTable) resizeSlots(slotCount int) {
 	previous := t.slots
-	t.slots = make([]writeSlot, max(2*len(previous), minSlotCount))
+	t.slots = make([]writeSlot, slotCount)
 	for _, slot := range previous {
 		for index := slot.keyHash; slot.write != nil; index++ {
 			if target := t.getSlot(index); target.write == nil {
@@ -119,7 +139,7 @@ func (t *writeTable) releaseWrite(write *pendingWrite) {
 	if cap(write.buffer) > maxReusedBufferSize {
 		write.buffer, write.operation.Request = nil, kv.Request{}
 	}
-	t.released = append(t.released, write)
+	t.released, t.releasedCount = append(t.released, write), t.releasedCount+1
 }
 
 // releaseExcessMemory frees what a burst has left. No write may be pending.

@@ -33,3 +33,34 @@ func TestWriteTableAgreesWithAMap(t *testing.T) {
 		pending, newest[key] = append(pending, write), write
 	}
 }
+
+func TestWriteTableShrinksAfterABacklog(t *testing.T) {
+	const backlogCount = 50_000
+	var table writeTable
+	addWrite := func(number uint64) *pendingWrite {
+		keyHash := number * 0x9e3779b97f4a7c15
+		write := table.takeUnused(keyHash)
+		*write = pendingWrite{keyHash: keyHash}
+		if previous := table.replaceNewest(write); previous != nil && number != 0 {
+			t.Fatalf("write %d has a predecessor, expected none", number)
+		}
+		return write
+	}
+	stalled := addWrite(0)
+	var backlog []*pendingWrite
+	for number := range uint64(backlogCount) {
+		backlog = append(backlog, addWrite(1+number))
+	}
+	for _, write := range backlog {
+		table.releaseWrite(write)
+	}
+	for number := range uint64(discardInterval * backlogCount) {
+		table.releaseWrite(addWrite(1 + number))
+	}
+	if count := len(table.unused) + len(table.released); count > maxIdleWriteCount+2 || len(table.slots) > sparseSlotDivisor*(count+1) {
+		t.Errorf("the table keeps %d writes in %d slots, expected about %d writes", count, len(table.slots), maxIdleWriteCount)
+	}
+	if previous := table.replaceNewest(new(pendingWrite)); previous != stalled {
+		t.Error("the table has lost the pending write")
+	}
+}
