@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -49,6 +50,7 @@ Progress goes to standard error. The exit code is 1 if an answer was wrong.`,
 		} else if schedule.isUsed() {
 			return schedule.runShare(command, flags, *options)
 		}
+		defer runtime.KeepAlive(reserveGeneratorHeap(options.GetPeakRate()))
 		return runBenchClient(command, flags, func(ctx context.Context, current invocation) error {
 			report, err := bench.RunOnCluster(ctx, current.router.GetEndpoints(), current.credentials, *options)
 			return printBenchReport(command, report, err, current.isJSON)
@@ -84,6 +86,9 @@ dense is 3 nodes with 12,000 ranges; sparse is 12 nodes with 240 ranges.`,
 			faults.Kinds = append(faults.Kinds, bench.FaultKind(kind))
 		}
 		layoutOptions.Name, layoutOptions.Faults, options.Progress = arguments[0], faults, command.ErrOrStderr()
+		if options.Validate() == nil {
+			defer runtime.KeepAlive(reserveGeneratorHeap(options.GetPeakRate()))
+		}
 		report, err := bench.RunLayout(command.Context(), layoutOptions, *options)
 		return printBenchReport(command, report, err, *isJSON)
 	}

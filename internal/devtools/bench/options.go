@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -148,3 +149,6 @@ func checkBounds[T int | time.Duration](name string, value, minimum, maximum T) 
 	}
 	return nil
 }
+
+// GetPeakRate returns the highest rate that the options name.
+func (o Options) GetPeakRate() int { return slices.Max(append([]int{o.Rate}, o.FollowingRates...)) }
