@@ -1,11 +1,16 @@
 package kv
 
-import "github.com/curlew-grid/tierkv/internal/base/keyspace"
+import (
+	"math"
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+)
 
 // MaxBatchedPutSize bounds the key and value of a Put.
 const MaxBatchedPutSize = MaxKeySize
 
-// Put is an unconditional first attempt of a put. The Call of its PutBatch has the fields that it lacks.
+// Put is a plain put. The Call of its PutBatch has the fields that it lacks.
 type Put struct {
 	RangeID    keyspace.RangeID
 	Sequence   uint64
@@ -55,6 +60,37 @@ func AcceptsPutBatches(handler Handler) bool {
 func (b *PutBatch) Reset(completer PutCompleter) {
 	clear(b.Puts)
 	b.Call, b.Puts, b.Completer = Call{Request: Request{Kind: KindPut}, Completer: b, Batch: b}, b.Puts[:0], completer
+}
+
+// isPlainPut reports whether the request is an unconditional first attempt of a put, from its client to the expected leader.
+func (r *Request) isPlainPut() bool {
+	return r.Kind == KindPut && r.Condition == ConditionNone && r.BypassedLeader == 0 && r.Authorization == nil && !r.IsAmbiguous && !r.AvoidsBucket
+}
+
+// AddPut takes request, whose slices it aliases, if that is a small, valid, plain put with the client, stamp and deadline of the earlier ones.
+func (b *PutBatch) AddPut(tag uint64, request *Request) (isAdded bool) {
+	if !request.isPlainPut() {
+		return false
+	}
+	if len(b.Puts) == 0 {
+		b.Call.ID.Client, b.Call.DeduplicationTime, b.Call.Deadline = request.ID.Client, request.DeduplicationTime, request.Deadline
+	}
+	return b.hasSharedFields(request.ID.Client, request.DeduplicationTime, request.Deadline) &&
+		b.appendPut(tag, request.RangeID, request.ID.Sequence, request.Key, request.Value)
+}
+
+func (b *PutBatch) hasSharedFields(client uint64, stamp, deadline DeduplicationTime) bool {
+	return b.Call.ID.Client == client && b.Call.DeduplicationTime == stamp && b.Call.Deadline == deadline
+}
+
+func (b *PutBatch) appendPut(tag uint64, rangeID keyspace.RangeID, sequence uint64, key, value []byte) (isAdded bool) {
+	if tag > math.MaxUint32 || len(key) == 0 || len(key)+len(value) > MaxBatchedPutSize {
+		return false
+	}
+	b.Puts = slices.Grow(b.Puts, 1)[:len(b.Puts)+1]
+	put := &b.Puts[len(b.Puts)-1]
+	put.RangeID, put.Sequence, put.Key, put.Value, put.Tag = rangeID, sequence, key, value, uint32(tag)
+	return true
 }
 
 // CompleteCall implements Completer for b.Call.

@@ -18,10 +18,8 @@ func decodeWithBatch(records []byte) (requests []Request, batchedCount int, _ er
 	reader := codec.NewReader(records)
 	for reader.HasMore() {
 		var request Request
-		if context.ReadBatchedPut(&reader, &batch) {
+		if context.ReadBatchedPut(&reader, &batch) || batch.AddPut(context.ReadRequest(&reader, &request), &request) {
 			indexes = append(indexes, len(requests))
-		} else {
-			context.ReadRequest(&reader, &request)
 		}
 		requests = append(requests, request)
 	}
@@ -40,11 +38,11 @@ func TestBatchTakesOnlySmallValidPutsWithItsFields(t *testing.T) {
 		change        func(*Request)
 		expectedCount int
 	}{
-		{func(*Request) {}, 3}, {func(r *Request) { r.ID.Sequence += 10 }, 2}, {func(r *Request) { r.ID.Client++ }, 1},
-		{func(r *Request) { r.DeduplicationTime++ }, 1}, {func(r *Request) { r.Deadline = 6 }, 1},
-		{func(r *Request) { r.IsAmbiguous = true }, 1}, {func(r *Request) { r.Key = []byte{} }, 1},
-		{func(r *Request) { r.Value = make([]byte, MaxBatchedPutSize-1) }, 3},
-		{func(r *Request) { r.Value = make([]byte, MaxBatchedPutSize) }, 1},
+		{func(*Request) {}, 4}, {func(r *Request) { r.ID.Sequence += 10 }, 4}, {func(r *Request) { r.ID.Client++ }, 2},
+		{func(r *Request) { r.DeduplicationTime++ }, 2}, {func(r *Request) { r.Deadline = 6 }, 2},
+		{func(r *Request) { r.IsAmbiguous = true }, 2}, {func(r *Request) { r.Key = []byte{} }, 2},
+		{func(r *Request) { r.Value = make([]byte, MaxBatchedPutSize-1) }, 4},
+		{func(r *Request) { r.Value = make([]byte, MaxBatchedPutSize) }, 2},
 	} {
 		expected := []Request{newNumberedPut(1), newNumberedPut(2), newNumberedPut(3), newNumberedPut(4)}
 		test.change(&expected[2])

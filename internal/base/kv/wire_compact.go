@@ -2,7 +2,6 @@ package kv
 
 import (
 	"encoding/binary"
-	"math"
 
 	"github.com/curlew-grid/tierkv/internal/base/codec"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
@@ -36,9 +35,7 @@ func (c *FrameContext) AppendRequest(frame []byte, tag uint64, request *Request)
 		c.deadline = request.Deadline
 		frame = binary.LittleEndian.AppendUint64(append(binary.AppendUvarint(frame, tag), deadlineKind), uint64(c.deadline))
 	}
-	isCompact := c.hasWrite && request.Kind == KindPut && request.ID == c.nextID && request.DeduplicationTime == c.stamp &&
-		request.Condition == ConditionNone && request.BypassedLeader == 0 && request.Authorization == nil &&
-		!request.IsAmbiguous && !request.AvoidsBucket
+	isCompact := c.hasWrite && request.isPlainPut() && request.ID == c.nextID && request.DeduplicationTime == c.stamp
 	if c.recordRequest(request); !isCompact {
 		return AppendRequest(frame, tag, request)
 	}
@@ -68,30 +65,22 @@ func (c *FrameContext) ReadRequest(reader *codec.Reader, request *Request) (tag 
 	return tag
 }
 
-// ReadBatchedPut appends the next request to batch if it is a small, valid compact put with the batch's client, stamp and deadline.
-// Otherwise it reads nothing.
+// ReadBatchedPut is ReadRequest and PutBatch.AddPut for a compact put that the batch takes. Otherwise it reads nothing.
 func (c *FrameContext) ReadBatchedPut(reader *codec.Reader, batch *PutBatch) (isRead bool) {
-	shared := &batch.Call.Request
-	if len(batch.Puts) == 0 {
-		shared.ID.Client, shared.DeduplicationTime, shared.Deadline = c.nextID.Client, c.stamp, c.deadline
-	}
-	if !c.hasWrite || shared.ID.Client != c.nextID.Client || shared.DeduplicationTime != c.stamp || shared.Deadline != c.deadline {
+	if len(batch.Puts) == 0 || !batch.hasSharedFields(c.nextID.Client, c.stamp, c.deadline) {
 		return false
 	}
 	record := codec.NewReader(reader.GetRemaining())
 	tag := record.ReadUvarint()
-	if record.ReadUint8() != compactPutKind || tag > math.MaxUint32 {
+	if record.ReadUint8() != compactPutKind {
 		return false
 	}
 	rangeID := keyspace.RangeID(record.ReadUvarint())
 	key, value := record.ReadBytesPair()
-	if record.GetError() != nil || len(key) == 0 || len(key)+len(value) > MaxBatchedPutSize {
+	if record.GetError() != nil || !batch.appendPut(tag, rangeID, c.nextID.Sequence, key, value) {
 		return false
 	}
 	reader.ReadFixed(uint64(len(reader.GetRemaining()) - len(record.GetRemaining())))
-	batch.Puts = append(batch.Puts, Put{})
-	put := &batch.Puts[len(batch.Puts)-1]
-	put.RangeID, put.Sequence, put.Key, put.Value, put.Tag = rangeID, c.nextID.Sequence, key, value, uint32(tag)
 	c.nextID.Sequence++
 	return true
 }

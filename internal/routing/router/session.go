@@ -149,20 +149,25 @@ func (s *session) admitFrame(frame []byte, requests *decodedFrame) error {
 	var context kv.FrameContext
 	var cache callCache
 	defer cache.flushCalls()
+	batch := &requests.puts
 	for lookahead := prefetch.NewLookahead(frame); reader.HasMore(); requestCount++ {
 		lookahead.Advance(reader.GetRemaining())
 		if requestCount == maxFrameRequestCount {
 			return fmt.Errorf("%w: frame has more than %d requests", codec.ErrCorrupt, maxFrameRequestCount)
 		}
-		if batch := &requests.puts; s.acceptsPutBatches && context.ReadBatchedPut(&reader, batch) {
+		if context.ReadBatchedPut(&reader, batch) {
+			continue
+		}
+		var request kv.Request
+		tag := context.ReadRequest(&reader, &request)
+		if s.acceptsPutBatches && batch.AddPut(tag, &request) {
 			if len(batch.Puts) == 1 {
 				requests.calls = append(requests.calls, &batch.Call)
 			}
-			weight, writeCount = weight+getPutWeight(1, batch.Puts[len(batch.Puts)-1].GetDataSize()), writeCount+1
 			continue
 		}
 		call := cache.takeCall()
-		call.Tag = context.ReadRequest(&reader, &call.Request)
+		call.Request, call.Tag = request, tag
 		call.detachFromFrame()
 		call.Completer, call.session, call.weight = call, s, getWeight(&call.Request)
 		weight += call.weight
@@ -177,13 +182,16 @@ func (s *session) admitFrame(frame []byte, requests *decodedFrame) error {
 	if err := reader.GetError(); err != nil {
 		return err
 	}
+	for i := range batch.Puts {
+		weight += getPutWeight(1, batch.Puts[i].GetDataSize())
+	}
 	if !s.capacity.Acquire(weight, s.scheduler.Now().Add(admissionTimeout)) {
 		return errors.New("the stream has too many unanswered requests")
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.unansweredCount += requestCount
-	s.writeCount += writeCount
+	s.writeCount += writeCount + len(batch.Puts)
 	s.isFrameAnnounced = requestCount == 0
 	if s.isSenderIdle {
 		s.isSenderIdle = false
