@@ -50,6 +50,7 @@ func (r *Replica) ProposePuts(call *kv.Call, puts []kv.Put) (isProposed bool) {
 	}
 	writes.batchCount += len(puts)
 	r.scheduleBatch()
+	r.PrefetchAppend(len(writes.batch))
 	return true
 }
 
