@@ -40,6 +40,7 @@ func (c *coordinator) describeCluster() (*placement.Cluster, bool) {
 			isInformed = false
 		}
 	}
+	c.markOverloadedNodes(cluster.Nodes)
 	c.pauseDuringMassRestart(cluster, downTimeout)
 	c.probeBlockedNodes(cluster, state)
 	if len(c.ranges) > len(cluster.Ranges) {
@@ -54,6 +55,19 @@ func (c *coordinator) describeCluster() (*placement.Cluster, bool) {
 		c.redundancy = c.assessRedundancy(cluster)
 	}
 	return cluster, isInformed
+}
+
+// markOverloadedNodes spares the leaders thousands of requests for transfers that they would refuse.
+func (c *coordinator) markOverloadedNodes(nodes []placement.Node) {
+	isOverloaded := map[keyspace.NodeID]bool{}
+	for _, node := range nodes {
+		for _, id := range c.nodes[node.ID].load.OverloadedPeers {
+			isOverloaded[id] = isOverloaded[id] || node.IsLive
+		}
+	}
+	for i := range nodes {
+		nodes[i].IsOverloaded = isOverloaded[nodes[i].ID]
+	}
 }
 
 // pauseDuringMassRestart leaves leaders where they were elected while many nodes start. The first nodes win most
@@ -137,7 +151,7 @@ func (c *coordinator) describePlacement(nodeIDs []keyspace.NodeID) (PlacementSta
 			cluster.Ranges[i].IsHeld, cluster.Ranges[i].Stats.LaggingNodes = false, nil
 		}
 		for i := range cluster.Nodes {
-			cluster.Nodes[i].IsReportOutdated = false
+			cluster.Nodes[i].IsReportOutdated, cluster.Nodes[i].IsOverloaded = false, false
 		}
 		status.IsSettled = len(new(placement.Planner).PlanOperations(cluster)) == 0
 	}

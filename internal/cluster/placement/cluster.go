@@ -49,6 +49,8 @@ type Node struct {
 	ShedShare float64
 	// IsReportOutdated is set if the node has lost a leadership since its last report, so ShedShare may have risen.
 	IsReportOutdated bool
+	// IsOverloaded is set while a peer finds the node short of CPU time, and would refuse an optional transfer to it.
+	IsOverloaded bool
 	// Derating is the part of an ordinary node's capacity for load that this one lacks.
 	Derating float64
 }

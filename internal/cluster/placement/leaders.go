@@ -13,7 +13,7 @@ const maxTransferCount = 2048
 // mustShedLeaders reports whether the node should lead nothing.
 func (n *nodeModel) mustShedLeaders() bool { return n.State != system.NodeActive || n.IsImpaired }
 
-// isRecovering reports whether the node leads all that it may after a degradation or an overload, or lags for another
+// isRecovering reports whether the node is overloaded, leads all that it may, or lags for another
 // reason than its absence. It then gets no new leadership, but keeps what it has.
 func (n *nodeModel) isRecovering() bool {
 	if n.ShedShare > 0 && n.usage[dimensionLeaders] >= (1-n.ShedShare)*n.usage[dimensionReplicas] {
@@ -24,7 +24,7 @@ func (n *nodeModel) isRecovering() bool {
 	if n.WithheldShare > 0 && n.usage[dimensionLeaders] >= leaderLimit {
 		return true
 	}
-	return n.IsReportOutdated || !n.hasReturned && float64(n.laggingCount) > max(1, catchUpFraction*n.usage[dimensionReplicas])
+	return n.IsOverloaded || n.IsReportOutdated || !n.hasReturned && float64(n.laggingCount) > max(1, catchUpFraction*n.usage[dimensionReplicas])
 }
 
 // hasWorseDiskThan reports whether the node's disk was impaired a moment ago, unless it only filled together with that of leader.

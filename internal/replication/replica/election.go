@@ -64,7 +64,7 @@ func (r *Replica) Tick() bool {
 }
 
 // IsBusyAndSettled reports whether the replica is a healthy leader with frequent writes, but none in progress, and with no read or transfer either.
-// A member may still have to acknowledge the last write.
+// A member may still have to acknowledge the last write, or wait for its backlog.
 func (r *Replica) IsBusyAndSettled() bool {
 	if !r.isLeader || r.applied.Index != r.persistedIndex || r.isDamaged || len(r.reads.rounds) > 0 ||
 		!r.hasFrequentWrites() {
@@ -72,7 +72,7 @@ func (r *Replica) IsBusyAndSettled() bool {
 	}
 	for _, member := range r.group.GetMembers() {
 		isBehind := member.ID != r.id && r.group.GetProgress(member.ID).Match+1 < r.applied.Index
-		if isBehind && r.host.IsAlive(member.NodeID) {
+		if isBehind && r.host.IsAlive(member.NodeID) && !slices.Contains(r.deferredMembers, member.ID) {
 			return false
 		}
 	}
