@@ -73,7 +73,7 @@ dense is 3 nodes with 12,000 ranges; sparse is 12 nodes with 240 ranges.`,
 	addAtomicFlag(command, options)
 	getLayoutOptions := addLayoutFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print the report as one line of JSON")
-	command.Flags().StringSliceVar(&faultKinds, "fault", nil, "fail one node 3 s into each of the last windows, with these comma-separated `kinds`: kill, pause or partition")
+	command.Flags().StringSliceVar(&faultKinds, "fault", nil, "fail one node 3 s into each of the last windows, with these comma-separated `kinds`: kill, pause, partition or slow")
 	command.Flags().DurationVar(&faults.WindowDuration, "fault-duration", 0, "shorter length of the windows with a fault")
 	command.Flags().DurationVar(&faults.Downtime, "downtime", 10*time.Second, "time from the fault to the node's return")
 	command.Flags().DurationVar(&options.IdleDuration, "idle", 0, "after the run, send nothing for this long and report the nodes' CPU and memory use")

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/curlew-grid/tierkv/internal/devtools/devcluster"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
@@ -22,6 +24,8 @@ const (
 	statusPollInterval = time.Second
 	// rebalancedPercent is the share of its former leaderships with which a node counts as fully back.
 	rebalancedPercent = 80
+	// slowRunTime is about the time slice that a process gets beside a busy neighbour.
+	slowRunTime = 3 * time.Millisecond
 )
 
 // FaultKind is a way for a node to fail.
@@ -32,6 +36,8 @@ const (
 	FaultKill      FaultKind = "kill"
 	FaultPause     FaultKind = "pause"
 	FaultPartition FaultKind = "partition"
+	// FaultSlow stops the node for two thirds of the time, in pauses too short for a suspicion.
+	FaultSlow FaultKind = "slow"
 )
 
 // Faults makes one node fail faultDelay into each of a run's last windows, and return Downtime later.
@@ -45,8 +51,8 @@ type Faults struct {
 
 func (f Faults) validateForRun(options Options) error {
 	for _, kind := range f.Kinds {
-		if !slices.Contains([]FaultKind{FaultKill, FaultPause, FaultPartition}, kind) {
-			return fmt.Errorf("%w: fault %q is none of kill, pause and partition", ErrInvalidOptions, kind)
+		if !slices.Contains([]FaultKind{FaultKill, FaultPause, FaultPartition, FaultSlow}, kind) {
+			return fmt.Errorf("%w: fault %q is none of kill, pause, partition and slow", ErrInvalidOptions, kind)
 		}
 	}
 	switch windowCount := options.countFirstWindows() + len(options.FollowingRates); {
@@ -73,9 +79,11 @@ func (o Options) findFault(windowIndex int) FaultKind {
 type FaultEvents struct {
 	Kind FaultKind `json:"kind"`
 	// LeaderCount is the number of ranges that the node led.
-	LeaderCount  int     `json:"leaders"`
-	FailedSecond float64 `json:"failed_second"`
-	ReturnSecond float64 `json:"return_second"`
+	LeaderCount int `json:"leaders"`
+	// SlowLeaderCounts has that number for each second of a FaultSlow.
+	SlowLeaderCounts []int   `json:"slow_leaders,omitempty"`
+	FailedSecond     float64 `json:"failed_second"`
+	ReturnSecond     float64 `json:"return_second"`
 	// ServingSecond is when the node answered with a confirmed disk, and CaughtUpSecond when it had what it missed and no leader listed it as lagging.
 	ServingSecond    float64 `json:"serving_second"`
 	CaughtUpSecond   float64 `json:"caught_up_second"`
@@ -96,7 +104,17 @@ func injectFault(ctx context.Context, cluster *devcluster.Cluster, kind FaultKin
 	}
 	events = FaultEvents{Kind: kind, LeaderCount: status.Load.LeaderCount, FailedSecond: getSecond()}
 	options.printProgress("fault: %s %s for %v", kind, node.Name, options.faults.Downtime)
-	if err := applyFault(ctx, cluster, node, kind, options.faults.Downtime); err != nil {
+	var tasks errgroup.Group
+	tasks.Go(func() error { return applyFault(ctx, cluster, node, kind, options.faults.Downtime) })
+	for second := time.Second; kind == FaultSlow && second < options.faults.Downtime; second += time.Second {
+		if sleepFor(ctx, time.Until(startTime.Add(faultDelay+second))) != nil {
+			break
+		}
+		if status, err := cluster.GetNodeStatus(node, endTime); err == nil {
+			events.SlowLeaderCounts = append(events.SlowLeaderCounts, status.Load.LeaderCount)
+		}
+	}
+	if err := tasks.Wait(); err != nil {
 		return events, fmt.Errorf("%s %s: %w", kind, node.Name, err)
 	}
 	events.ReturnSecond = getSecond()
@@ -142,6 +160,8 @@ func applyFault(ctx context.Context, cluster *devcluster.Cluster, node *devclust
 		}
 		<-ctx.Done()
 		return node.Resume()
+	case FaultSlow:
+		return node.Throttle(ctx, slowRunTime, 2*slowRunTime)
 	default:
 		return cluster.IsolateNode(ctx, node)
 	}

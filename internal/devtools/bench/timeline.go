@@ -99,6 +99,9 @@ func (r *FaultReport) addLines(addLine func(label, format string, arguments ...a
 	}
 	addLine("fault", "%s of a node with %d leaders at %.1f s; range stall %.0f ms; p99 within 20 ms %s", r.Kind, r.LeaderCount, r.FailedSecond, r.FailoverStall, recovery)
 	addLine("return", "at %.1f s; serving %s, caught up %s, rebalanced %s", r.ReturnSecond, formatDelay(r.ServingSecond), formatDelay(r.CaughtUpSecond), formatDelay(r.RebalancedSecond))
+	if len(r.SlowLeaderCounts) > 0 {
+		addLine("leaders", "of the slow node in each second: %s", strings.Trim(fmt.Sprint(r.SlowLeaderCounts), "[]"))
+	}
 	addLine("before", "%v", r.Before)
 	addLine("node down", "%v", r.Down)
 	addLine("node back", "%v", r.Back)

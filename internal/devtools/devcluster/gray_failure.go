@@ -59,12 +59,17 @@ func (n *ProxyNetwork) impairNode(ctx context.Context, fault LinkFault, node *No
 }
 
 // throttleProcess lets the node run for a fifth of the time, as a CPU quota does.
-func throttleProcess(ctx context.Context, _ *ProxyNetwork, node, _ *Node) (err error) {
+func throttleProcess(ctx context.Context, _ *ProxyNetwork, node, _ *Node) error {
 	const runTime = 22 * time.Millisecond
+	return node.Throttle(ctx, runTime, 4*runTime)
+}
+
+// Throttle pauses the node for pauseTime after each runTime, until ctx ends.
+func (n *Node) Throttle(ctx context.Context, runTime, pauseTime time.Duration) (err error) {
 	for ; ctx.Err() == nil && err == nil; time.Sleep(runTime) {
-		err = node.Pause()
-		time.Sleep(4 * runTime)
-		err = errors.Join(err, node.Resume())
+		err = n.Pause()
+		time.Sleep(pauseTime)
+		err = errors.Join(err, n.Resume())
 	}
 	return err
 }
