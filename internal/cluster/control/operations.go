@@ -18,9 +18,12 @@ import (
 const (
 	// maxConcurrentTransferCount keeps the ranges that are between two leaders a small share of all.
 	maxConcurrentTransferCount = 64
-	transferTimeout            = 3 * time.Second
-	mergeTimeout               = 15 * time.Second
-	moveCallTimeout            = 5 * time.Second
+	// A transfer holds its slot only for as long as lets minTransferShare of the ranges start each second, but for minSlotDuration.
+	// The transfers of an overloaded leader take seconds, and it needs them most.
+	minTransferShare, minSlotDuration = 0.05, 100 * time.Millisecond
+	transferTimeout                   = 3 * time.Second
+	mergeTimeout                      = 15 * time.Second
+	moveCallTimeout                   = 5 * time.Second
 	// A move may take baseMoveTimeout plus moveTimeoutFactor times what snapshot_rate needs for one copy.
 	baseMoveTimeout   = 30 * time.Second
 	moveTimeoutFactor = 16
@@ -36,6 +39,8 @@ var errDeposed = errors.New("this node no longer leads the system range")
 func (c *coordinator) startOperations(operations []placement.Operation, cluster *placement.Cluster) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	minTransferRate := minTransferShare * float64(max(len(cluster.Ranges), 1))
+	slotDuration := max(time.Duration(maxConcurrentTransferCount/minTransferRate*float64(time.Second)), minSlotDuration)
 	for _, operation := range operations {
 		records := []*rangeRecord{c.ensureRangeRecord(operation.Range.ID)}
 		if operation.Kind == placement.OperationMerge {
@@ -50,14 +55,14 @@ func (c *coordinator) startOperations(operations []placement.Operation, cluster 
 			records[0].extendHold(cluster.Now.Add(loadHoldFactor * cluster.Settings.SplitDelay))
 		}
 		c.runningCount++
-		c.Scheduler.Go(func() { c.finishOperation(&operation, records, c.runOperation(&operation, moveTimeout)) })
+		c.Scheduler.Go(func() { c.finishOperation(&operation, records, c.runOperation(&operation, moveTimeout, slotDuration)) })
 	}
 }
 
-func (c *coordinator) runOperation(operation *placement.Operation, moveTimeout time.Duration) error {
+func (c *coordinator) runOperation(operation *placement.Operation, moveTimeout, slotDuration time.Duration) error {
 	switch operation.Kind {
 	case placement.OperationTransfer:
-		return c.transferLeadership(operation)
+		return c.transferLeadership(operation, slotDuration)
 	case placement.OperationMerge:
 		return c.mergeRanges(operation, moveTimeout)
 	default:
@@ -65,9 +70,14 @@ func (c *coordinator) runOperation(operation *placement.Operation, moveTimeout t
 	}
 }
 
-func (c *coordinator) transferLeadership(operation *placement.Operation) error {
+func (c *coordinator) transferLeadership(operation *placement.Operation, slotDuration time.Duration) error {
 	c.transferSlots.Acquire(1, time.Time{})
-	defer c.transferSlots.Release(1)
+	finished := c.Scheduler.NewSignal()
+	defer finished.Notify()
+	c.Scheduler.Go(func() {
+		finished.Wait(c.Scheduler.Now().Add(slotDuration))
+		c.transferSlots.Release(1)
+	})
 	if !c.isLeading() {
 		return errDeposed
 	}

@@ -34,7 +34,9 @@ const (
 	overloadRounds = 20
 	// fewLeadersShare leaves a node half of its usual leaderships.
 	fewLeadersShare = 5.0 / 6
-	transferTimeout = 3 * time.Second
+	// A step has shown its effect once at most 1/stragglerDivisor of its transfers are running.
+	stragglerDivisor = 8
+	transferTimeout  = 3 * time.Second
 )
 
 // Peers is what a Balancer needs of the node's peer connections.
@@ -80,7 +82,7 @@ func (b *Balancer) loadShedShare() float32 { return math.Float32frombits(b.shedS
 func (b *Balancer) setShedShare(share float32) { b.shedShare.Store(math.Float32bits(max(share, 0))) }
 
 func (b *Balancer) runLoop() {
-	for roundIndex := 0; ; roundIndex++ {
+	for roundIndex, stepCount := 0, 0; ; roundIndex++ {
 		b.sleepTicks(roundTicks - measurementTicks)
 		// Listing thousands of leaders takes milliseconds, so only an imbalance causes it.
 		var counts map[keyspace.RangeID]uint64
@@ -91,12 +93,14 @@ func (b *Balancer) runLoop() {
 		b.sleepTicks(measurementTicks)
 		self, peers := b.describeNodes()
 		if receivers := listReceivers(self, peers); counts != nil && len(receivers) > 0 {
-			if b.runningCount.Load() > 0 {
+			if int(b.runningCount.Load()) > stepCount/stragglerDivisor {
 				// The imbalance lasts, but the last step has not shown its effect yet.
 				roundIndex--
 			} else {
 				elapsed := max(b.Scheduler.Now().Sub(startTime), admission.DelayTickInterval)
-				b.startTransfers(planTransfers(self, b.measureRanges(counts, elapsed), receivers, roundIndex))
+				transfers := planTransfers(self, b.measureRanges(counts, elapsed), receivers, roundIndex)
+				stepCount = len(transfers)
+				b.startTransfers(transfers)
 			}
 			b.remainingOverloadRounds.Store(overloadRounds)
 			continue

@@ -31,6 +31,9 @@ const (
 	initialTransferCount, maxDoublingCount = 4, 4
 	// In an overload, that limit starts at 1/overloadCountDivisor of the ranges, and doubles once more.
 	overloadCountDivisor = 256
+	// It starts headStartRounds further if the receivers have spare CPU time, or at most spareRateShare of the node's requests.
+	// Equal nodes near saturation wait for that, since they fall behind in turn.
+	headStartRounds, spareRateShare = 3, 0.75
 	// recoveryStep is the part of its replicas that a node may lead again after each round in which it can accept more.
 	recoveryStep = 0.005
 )
@@ -102,6 +105,12 @@ func planTransfers(self nodeLoad, ranges []rangeLoad, receivers []nodeLoad, roun
 	}
 	maxCount := initialTransferCount << min(roundIndex, maxDoublingCount)
 	if self.delay.Low >= overloadDelay {
+		isBusy := func(receiver nodeLoad) bool {
+			return receiver.cpuPercent >= maxReceiverCPUPercent && receiver.rate > spareRateShare*self.rate
+		}
+		if !slices.ContainsFunc(receivers, isBusy) {
+			roundIndex += headStartRounds
+		}
 		maxCount = max(maxCount, len(ranges)<<min(roundIndex, maxDoublingCount+1)/overloadCountDivisor)
 	}
 	var ownRate, movedRate float64
