@@ -39,8 +39,7 @@ var errDeposed = errors.New("this node no longer leads the system range")
 func (c *coordinator) startOperations(operations []placement.Operation, cluster *placement.Cluster) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	minTransferRate := minTransferShare * float64(max(len(cluster.Ranges), 1))
-	slotDuration := max(time.Duration(maxConcurrentTransferCount/minTransferRate*float64(time.Second)), minSlotDuration)
+	rangeCount := len(cluster.Ranges)
 	for _, operation := range operations {
 		records := []*rangeRecord{c.ensureRangeRecord(operation.Range.ID)}
 		if operation.Kind == placement.OperationMerge {
@@ -55,14 +54,14 @@ func (c *coordinator) startOperations(operations []placement.Operation, cluster 
 			records[0].extendHold(cluster.Now.Add(loadHoldFactor * cluster.Settings.SplitDelay))
 		}
 		c.runningCount++
-		c.Scheduler.Go(func() { c.finishOperation(&operation, records, c.runOperation(&operation, moveTimeout, slotDuration)) })
+		c.Scheduler.Go(func() { c.finishOperation(&operation, records, c.runOperation(&operation, moveTimeout, rangeCount)) })
 	}
 }
 
-func (c *coordinator) runOperation(operation *placement.Operation, moveTimeout, slotDuration time.Duration) error {
+func (c *coordinator) runOperation(operation *placement.Operation, moveTimeout time.Duration, rangeCount int) error {
 	switch operation.Kind {
 	case placement.OperationTransfer:
-		return c.transferLeadership(operation, slotDuration)
+		return c.transferLeadership(operation, rangeCount)
 	case placement.OperationMerge:
 		return c.mergeRanges(operation, moveTimeout)
 	default:
@@ -70,14 +69,20 @@ func (c *coordinator) runOperation(operation *placement.Operation, moveTimeout, 
 	}
 }
 
-func (c *coordinator) transferLeadership(operation *placement.Operation, slotDuration time.Duration) error {
+func (c *coordinator) acquireTransferSlot(rangeCount int) (release func()) {
+	minRate := minTransferShare * float64(max(rangeCount, 1))
+	duration := max(time.Duration(maxConcurrentTransferCount/minRate*float64(time.Second)), minSlotDuration)
 	c.transferSlots.Acquire(1, time.Time{})
 	finished := c.Scheduler.NewSignal()
-	defer finished.Notify()
 	c.Scheduler.Go(func() {
-		finished.Wait(c.Scheduler.Now().Add(slotDuration))
+		finished.Wait(c.Scheduler.Now().Add(duration))
 		c.transferSlots.Release(1)
 	})
+	return finished.Notify
+}
+
+func (c *coordinator) transferLeadership(operation *placement.Operation, rangeCount int) error {
+	defer c.acquireTransferSlot(rangeCount)()
 	if !c.isLeading() {
 		return errDeposed
 	}

@@ -52,6 +52,9 @@ func TestOverloadedNodesAreGivenNoLeaderships(t *testing.T) {
 		if count := countTransfers(); count > 0 {
 			t.Errorf("%.0f leaderships were transferred to overloaded nodes", count)
 		}
+		if count := c.SumMetric("tierkv_placement_operations_total", "transfer", "count", "error"); count > 0 {
+			t.Errorf("placement requested %.0f transfers to overloaded nodes", count)
+		}
 		stopOverload()
 		isOverloaded = false
 		c.WaitUntil("leaderships are balanced", func() bool { return countTransfers() > 0 })

@@ -13,6 +13,8 @@ const (
 	minCPUDelay     Milliseconds = 20
 	minDiskDelay    Milliseconds = 20
 	minNetworkDelay Milliseconds = 40
+	// minStartDelay is more than a catch-up or thousands of elections add to a sync or a round trip.
+	minStartDelay Milliseconds = 200
 	// minBucketSilence spans several probes.
 	minBucketSilence Milliseconds = 1400
 	// If a peer lacks the capacity for more leaders, outlierFactor rises to extremeFactor times the relative growth of
@@ -85,7 +87,9 @@ func isWorthShedding(finding Finding, self, peer *Report, loadGrowth float64) bo
 
 func compareReports(cause Cause, self, peer *Report) (delay, peerDelay Milliseconds, isOutlier bool) {
 	// A node that waits for a processor also measures long syncs and round trips.
-	isIODelay := func(minDelay Milliseconds) bool { return delay >= minDelay && isMuchLonger(delay, self.CPU.Typical) }
+	isIODelay := func(minDelay Milliseconds) bool {
+		return delay >= minDelay && isMuchLonger(delay, self.CPU.Typical) && (!self.isStarting || delay >= minStartDelay)
+	}
 	// Without hysteresis, a fault near the threshold would end and return.
 	selectDelay := func(d Delay) Milliseconds {
 		if self.Verdict.GetActiveCause() == cause {
@@ -96,8 +100,8 @@ func compareReports(cause Cause, self, peer *Report) (delay, peerDelay Milliseco
 	switch cause {
 	case CauseCPU:
 		delay, peerDelay = selectDelay(self.CPU), peer.CPU.High
-		isOverloaded := self.isStarting || float64(self.RequestRate) > max(maxLoadFactor*float64(peer.RequestRate), minLoadRate)
-		isOutlier = delay >= minCPUDelay && (!isOverloaded || self.isPausing)
+		isOverloaded := float64(self.RequestRate) > max(maxLoadFactor*float64(peer.RequestRate), minLoadRate)
+		isOutlier = delay >= minCPUDelay && !self.isStarting && (!isOverloaded || self.isPausing)
 	case CauseDisk:
 		delay, peerDelay = selectDelay(self.Disk), peer.Disk.High
 		isOutlier = isIODelay(minDiskDelay)

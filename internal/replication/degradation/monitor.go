@@ -19,6 +19,8 @@ const (
 	busyTimerCount      = 5
 	// maxCongestedSilence spans the gaps between the heartbeats that cross a congested link.
 	maxCongestedSilence = 3 * time.Second
+	// A node's start lasts for startTicks after its catch-up, which covers the elections and the return of its leaderships.
+	startTicks = int(5 * time.Second / tickInterval)
 	// announcementTicks lets a heartbeat precede the first transfer, or placement would send the leaderships back.
 	announcementTicks = 2
 	// maxShedTicks is the longest interval between two attempts to shed. A transfer that fails interrupts its range.
@@ -46,8 +48,8 @@ type Sample struct {
 	// RecentSyncLatency falls with each faster sync.
 	RecentSyncLatency time.Duration
 	Links             []Link
-	// IsStarting is set from the start until the node holds the writes that it missed.
-	IsStarting bool
+	// IsCatchingUp is set from the start until the node holds the writes that it missed.
+	IsCatchingUp bool
 	// The rest are totals since the start. CPUTime is divided by the number of cores.
 	CPUTime                                               time.Duration
 	RequestCount, BucketRequestCount, BucketResponseCount uint64
@@ -83,6 +85,7 @@ type monitor struct {
 	tracker                              tracker
 	verdict                              Verdict
 	shedTicks, nextShedTick              int
+	remainingStartTicks                  int
 
 	// The rest describe the responding peers at this tick.
 	peers       []Report
@@ -112,11 +115,10 @@ func (m *monitor) runLoop() {
 		lateness := m.sleepUntilTick()
 		now := m.Scheduler.Now()
 		sample := m.TakeSample()
-		if m.previous.IsStarting && !sample.IsStarting {
-			m.discardHistory()
+		m.advanceStart(sample.IsCatchingUp)
+		if m.recordDelays(&sample, lateness); m.remainingStartTicks == 0 {
+			m.recordStalls(&sample, lateness)
 		}
-		m.recordDelays(&sample, lateness)
-		m.recordStalls(&sample, lateness)
 		m.recordRates(&sample, max(now.Sub(previousTime), tickInterval))
 		m.runProbes(&sample)
 		m.updateVerdict()
@@ -125,11 +127,16 @@ func (m *monitor) runLoop() {
 	}
 }
 
-// discardHistory follows the catch-up, whose delays say nothing about the node's future. A fault that lasts is found again within a second.
-func (m *monitor) discardHistory() {
-	m.cpu, m.disk, m.tracker = window{}, window{}, tracker{}
-	m.cpuStalls, m.diskStalls, m.networkStalls = stallDetector{}, stallDetector{}, stallDetector{}
-	clear(m.links)
+// advanceStart ends the start by discarding its delays, unless they have made a finding. A fault that lasts is found within a second.
+func (m *monitor) advanceStart(isCatchingUp bool) {
+	if isCatchingUp {
+		m.remainingStartTicks = startTicks
+	} else if m.remainingStartTicks > 0 {
+		if m.remainingStartTicks--; m.remainingStartTicks == 0 && m.verdict.State != StateDegraded {
+			m.cpu, m.disk, m.tracker = window{}, window{}, tracker{}
+			clear(m.links)
+		}
+	}
 }
 
 // sleepUntilTick returns the longest lateness of its timers. A stopped process reads no request, so only timers reveal
@@ -225,7 +232,7 @@ func (m *monitor) updateVerdict() {
 	report := Report{
 		CPU: m.cpuStalls.raiseDelay(m.cpu.summarizeSamples()), Disk: m.diskStalls.raiseDelay(m.disk.summarizeSamples()),
 		Network:   m.networkStalls.raiseDelay(Delay{Typical: max(median.Typical, sporadic.Typical), High: max(median.High, sporadic.High)}),
-		isPausing: m.cpuStalls.summary.Typical > 0, isStarting: m.previous.IsStarting,
+		isPausing: m.cpuStalls.summary.Typical > 0, isStarting: m.remainingStartTicks > 0,
 		CPUPercent: uint8(100 * m.cpuShare), RequestRate: uint32(m.requestRate),
 		BucketSilence: m.bucket.getSilence(), IsBucketResponsive: m.bucket.isResponsive(), Verdict: m.verdict,
 		SyncLatency: toMilliseconds(max(m.previous.SyncLatency, m.previous.RecentSyncLatency)),

@@ -13,8 +13,9 @@ type monitorFixture struct {
 	*sched.Process
 	node *sched.Process
 	// link describes both links.
-	link    Link
-	verdict Verdict
+	link         Link
+	verdict      Verdict
+	isCatchingUp bool
 }
 
 func runMonitorFixture(t *testing.T, test func(*monitorFixture)) {
@@ -27,7 +28,7 @@ func runMonitorFixture(t *testing.T, test func(*monitorFixture)) {
 				links := []Link{f.link, f.link}
 				links[1].NodeID, requestCount = 1, requestCount+1000
 				links[0].Report.RequestRate, links[1].Report.RequestRate = 10_000, 10_000
-				return Sample{Links: links, RequestCount: requestCount}
+				return Sample{Links: links, RequestCount: requestCount, IsCatchingUp: f.isCatchingUp}
 			},
 			PublishReport: func(report Report) { f.verdict = report.Verdict },
 			ShedLeaders:   func() int { return 0 },
@@ -54,6 +55,45 @@ func TestThrottlingBetweenTicksIsFound(t *testing.T) {
 			t.Errorf("the verdict is %+v, expected %v", f.verdict, CauseCPU)
 		}
 	})
+}
+
+func TestOwnStartIsNoDegradation(t *testing.T) {
+	runMonitorFixture(t, func(f *monitorFixture) {
+		requireHealthy := func(duration time.Duration) {
+			for deadline := f.Now().Add(duration); f.Now().Before(deadline); f.Sleep(tickInterval) {
+				if f.verdict != (Verdict{}) {
+					t.Errorf("the verdict is %+v, expected none", f.verdict)
+					return
+				}
+			}
+		}
+		f.isCatchingUp = true
+		for range 3 {
+			requireHealthy(time.Second)
+			f.node.Pause()
+			f.Sleep(600 * time.Millisecond)
+			f.node.Resume()
+		}
+		f.isCatchingUp, f.link.Delay = false, 100*time.Millisecond
+		requireHealthy(3 * time.Second)
+		f.link.Delay = 0
+		requireHealthy(10 * time.Second)
+	})
+}
+
+func TestFaultsAreFoundDuringOrAfterTheStart(t *testing.T) {
+	for delay, expected := range map[time.Duration]Cause{100 * time.Millisecond: CauseNone, time.Second: CauseNetwork} {
+		runMonitorFixture(t, func(f *monitorFixture) {
+			f.isCatchingUp, f.link.Delay = true, delay
+			if f.Sleep(2 * time.Second); f.verdict.GetActiveCause() != expected {
+				t.Errorf("with a delay of %s the verdict during the catch-up is %+v, expected %v", delay, f.verdict, expected)
+			}
+			f.isCatchingUp = false
+			if f.Sleep(6 * time.Second); f.verdict.GetActiveCause() != CauseNetwork {
+				t.Errorf("with a delay of %s the verdict after the start is %+v, expected %v", delay, f.verdict, CauseNetwork)
+			}
+		})
+	}
 }
 
 func TestNetworkFindingLastsWhileSuspectedPeersAreHeard(t *testing.T) {

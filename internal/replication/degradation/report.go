@@ -119,6 +119,6 @@ type Report struct {
 
 	// isPausing is set in a node's own report while its process stops repeatedly, which no load explains. It is not sent.
 	isPausing bool
-	// isStarting is Sample.IsStarting. It is not sent either.
+	// isStarting is set while the node's own start can explain a delay. It is not sent either.
 	isStarting bool
 }

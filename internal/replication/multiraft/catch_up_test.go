@@ -91,3 +91,47 @@ func TestNewWritesDoNotProlongACatchUp(t *testing.T) {
 		}
 	})
 }
+
+// restartBehind restarts a follower that lacks one value of valueSize bytes in each of rangeCount ranges.
+func (c testCluster) restartBehind(rangeCount, valueSize int) *nodetest.Member {
+	keys, boundaries := listRangeKeys(rangeCount)
+	c.SplitAt(boundaries...)
+	follower := c.findFollower()
+	c.KillNode(follower)
+	c.Sleep(5 * time.Second)
+	c.PutValue(newRandomValue(valueSize), keys...)
+	c.StartNode(follower)
+	return follower
+}
+
+func TestReturnedNodeLeadsWhileItCatchesUp(t *testing.T) {
+	const rangeCount = 60
+	runCluster(t, nodetest.Options{Settings: []string{"snapshot_rate=64KiB"}}, func(c testCluster) {
+		c.SetSetting("auto_balance", "true")
+		follower := c.restartBehind(rangeCount, 64<<10)
+		startTime := c.Now()
+		c.WaitUntil("the node has nearly its share of the leaderships", func() bool { return follower.GetHost().GetNodeLoad().LeaderCount >= rangeCount/4 })
+		leadDelay := c.Now().Sub(startTime)
+		c.WaitUntil("the follower has caught up", follower.IsReady)
+		if duration := c.Now().Sub(startTime); leadDelay > duration/2 {
+			t.Errorf("the node got its leaderships after %s of a catch-up of %s", leadDelay, duration)
+		}
+	})
+}
+
+func TestCatchUpYieldsToABusyReceiverAndEnds(t *testing.T) {
+	const rangeCount = 24
+	runCluster(t, nodetest.Options{Settings: []string{"snapshot_rate=64KiB"}}, func(c testCluster) {
+		follower := c.restartBehind(rangeCount, 16<<10)
+		startTime := c.Now()
+		// The backlog alone takes at most 6 s. Simulated tasks take no time, so the test reports the delay.
+		for ; !follower.IsReady() && c.Now().Sub(startTime) < time.Minute; c.Sleep(50 * time.Millisecond) {
+			if controller := follower.GetAdmission(); controller != nil {
+				controller.ObserveQueueDelay(c.Now(), 40*time.Millisecond)
+			}
+		}
+		if duration := c.Now().Sub(startTime); duration < 15*time.Second || !follower.IsReady() {
+			t.Errorf("after %s the follower's readiness is %v, expected it from 15 s to a minute", duration, follower.IsReady())
+		}
+	})
+}

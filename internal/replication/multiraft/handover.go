@@ -87,7 +87,7 @@ func (m *Manager) ConnectMonitor(options degradation.Options) degradation.Option
 		links = m.peers.MeasureLinks(links[:0])
 		sample.Links, sample.QueueDelay = links, m.Admission.TakeMaxQueueDelay()
 		sample.SyncLatency, sample.HasSynced = m.log.TakeMaxSyncLatency()
-		sample.RecentSyncLatency, sample.IsStarting = m.log.GetRecentSyncLatency(), !m.isCaughtUp.Load()
+		sample.RecentSyncLatency, sample.IsCatchingUp = m.log.GetRecentSyncLatency(), !m.isCaughtUp.Load()
 		return sample
 	}
 	options.ProbeDisk = func() {

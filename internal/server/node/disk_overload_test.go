@@ -50,3 +50,22 @@ func TestLeadersStayWhileSimilarDisksWaitForUploads(t *testing.T) {
 		l.Bucket.SetFaults(objstore.Faults{})
 	})
 }
+
+func TestLeadersStayWhileSimilarDisksFillInAnOutage(t *testing.T) {
+	const diskLimit = 8 * mebibyte
+	limitDisk := func(nodeIndex int, member *nodetest.Member) {
+		enforceDiskLimit(t, member, diskLimit+int64(nodeIndex)*diskLimit/25)
+	}
+	runWithLoad(t, limitDisk, func(l *diskLoad) {
+		l.readDelay = 500 * time.Millisecond
+		l.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		l.waitForRefusal()
+		for _, member := range l.Nodes {
+			if count := member.GetHost().GetNodeLoad().LeaderCount; count < 2 {
+				t.Errorf("node %d leads %d ranges, expected at least 2 as before", member.GetNodeID(), count)
+			}
+		}
+		l.Bucket.SetFaults(objstore.Faults{})
+		l.waitForWrites(diskLimit / 8)
+	})
+}
