@@ -24,6 +24,9 @@ import (
 	"github.com/curlew-grid/tierkv/internal/storage/wal"
 )
 
+// The argument of Replica.DelayFirstCampaign covers the elections of all of a node's replicas. A range whose preferred voter is down waits that long.
+const campaignDelayPerReplica, maxCampaignDelay = 500 * time.Microsecond, 2 * time.Second
+
 // recoveredReplica is a checkpoint onto which the WAL is being replayed.
 type recoveredReplica struct {
 	// checkpoint is a separate object, since other tasks write it while the WAL is parsed.
@@ -133,10 +136,11 @@ func Open(options Options, records map[string][]byte, peerOptions peer.Options) 
 	for rangeID, nextID := range recovered.minReplicaIDs {
 		m.getWorker(rangeID).minReplicaIDs[rangeID] = nextID
 	}
+	campaignDelay := min(time.Duration(len(rangeIDs))*campaignDelayPerReplica, maxCampaignDelay)
 	return m, sched.RunParallel(m.Scheduler, len(m.workers), len(m.workers), func(workerIndex int) error {
 		for i, rangeID := range rangeIDs {
 			if m.getWorker(rangeID) == m.workers[workerIndex] {
-				m.restoreReplica(recovered.replicas[rangeID], versions[i])
+				m.restoreReplica(recovered.replicas[rangeID], versions[i], campaignDelay)
 			}
 		}
 		return nil
@@ -177,7 +181,7 @@ func newManager(options Options) *Manager {
 	return m
 }
 
-func (m *Manager) restoreReplica(recovered *recoveredReplica, version *engine.Version) {
+func (m *Manager) restoreReplica(recovered *recoveredReplica, version *engine.Version, campaignDelay time.Duration) {
 	w := m.getWorker(recovered.checkpoint.RangeID)
 	recovered.checkpoint.IsDisposable = true
 	w.runLocked(func() {
@@ -187,6 +191,10 @@ func (m *Manager) restoreReplica(recovered *recoveredReplica, version *engine.Ve
 			recovered.hot.DistrustEarlierRelease(state)
 		}
 		s := w.addReplica(recovered.checkpoint, describeHotTier(version, &recovered.hot))
+		// The usual stagger orders the campaigns of a few replicas.
+		if campaignDelay > m.Tuning.ElectionStagger {
+			s.replica.DelayFirstCampaign(campaignDelay)
+		}
 		s.oldestSequence, s.recentSequence = recovered.oldestSequence, recovered.oldestSequence
 		if appliedIndex := recovered.checkpoint.Applied.Index; !recovered.hasStoredTail {
 			s.tail.addMark(tailMark{appliedIndex + 1, recovered.oldestSequence}, appliedIndex)

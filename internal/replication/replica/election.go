@@ -31,6 +31,7 @@ type electionTimer struct {
 	preVoteAt time.Time
 	// replicationDeadline bounds the leadership that a damaged replica has campaigned for.
 	replicationDeadline time.Time
+	first               firstElection
 }
 
 // heartbeatTimer lets a leader notice members that made no progress for a whole tick. Healthy traffic causes no heartbeats.
@@ -168,6 +169,9 @@ func (r *Replica) tickCandidate() bool {
 	if !r.host.CanCampaign() || !r.hasLiveQuorum() || !r.checkConfirmed() {
 		// Keep the voters' order for the moment when the blocking reason ends for all of them.
 		r.election.campaignAt = now.Add(time.Duration(r.getElectionRank()) * r.options.ElectionStagger)
+		return true
+	}
+	if r.startFirstCampaignDelay() {
 		return true
 	}
 	if r.isDamaged {

@@ -50,9 +50,11 @@ func (r *Replica) HandleMessage(from keyspace.NodeID, envelope *Envelope) {
 		if message.From == r.leader && message.Term == r.term {
 			r.forgetLeader()
 		}
+		r.observePreferredVoter(message)
 		return
 	case consensus.MessagePreVote:
 		r.election.preVoteAt = r.host.GetTime()
+		r.observePreferredVoter(message)
 		r.prepareForPreVote(message)
 	case consensus.MessagePreVoteResponse:
 		if message.IsRejected && message.Term > r.term {

@@ -319,6 +319,7 @@ func (r *Replica) observeStatus() {
 	}
 	if r.leader != 0 {
 		r.election.stepDeadline = time.Time{}
+		r.endFirstElection()
 	} else if hadLeader {
 		r.scheduleElection(0)
 	}
