@@ -50,14 +50,14 @@ func (it *concatenation) exportBlock(e *BlockExport) bool {
 }
 
 func (it *mergeIterator) exportBlock(e *BlockExport) bool {
-	isForward := it.sign > 0
+	isForward := it.inversionMask == 0
 	if it.hasLastKey {
 		e.excludeKey(it.lastKey, isForward)
 	}
-	for _, index := range it.heap[1:] {
-		e.excludeKey(it.inputs[index].key, !isForward)
+	for _, entry := range it.heap[1:] {
+		e.excludeKey(it.inputs[entry.inputIndex].key, !isForward)
 	}
-	return e.forwardRequest(it.inputs[it.heap[0]].iterator)
+	return e.forwardRequest(it.getRoot().iterator)
 }
 
 func (it *tableIterator) exportBlock(e *BlockExport) bool {

@@ -225,6 +225,26 @@ func TestMergePrefersNewestInput(t *testing.T) {
 	})
 }
 
+// The merge compares the 8 bytes after a common prefix first, which shrinks as the keys advance.
+func TestMergeOrdersKeysWithLongCommonParts(t *testing.T) {
+	parts := rapid.SampledFrom([]string{"\x00", "a", "\xff", "1234567", "12345678", strings.Repeat("p", maxMergePrefixLength)})
+	rapid.Check(t, func(t *rapid.T) {
+		direction, prefix := Direction(rapid.IntRange(0, 1).Draw(t, "direction")), parts.Draw(t, "prefix")
+		expected := map[string]testEntry{}
+		var newestFirst []Iterator
+		for inputIndex := range rapid.IntRange(2, 6).Draw(t, "inputCount") {
+			entries := map[string]testEntry{}
+			for _, keyParts := range rapid.SliceOfN(rapid.SliceOfN(parts, 0, 4), 0, 20).Draw(t, "keys") {
+				key := prefix + strings.Join(keyParts, "")
+				entries[key] = testEntry{key: key, value: strings.Repeat("v", 60*inputIndex)}
+			}
+			maps.Copy(expected, entries)
+			newestFirst = slices.Insert(newestFirst, 0, buildTable(t, entries, WriterOptions{BlockSize: 500}).newIterator(keyspace.Span{}, direction))
+		}
+		requireEntries(t, Merge(direction, newestFirst...), selectEntries(expected, keyspace.Span{}, direction))
+	})
+}
+
 // An input that failed may have shadowed the next key of another input, so nothing may follow the failure.
 func TestMergeStopsAtInputError(t *testing.T) {
 	table := buildTable(t, createSequentialEntries(10), WriterOptions{})
