@@ -120,7 +120,7 @@ func (c *Client) probeLabel(priority Priority) bool {
 	if name == "" {
 		return false
 	}
-	c.requestCounts.WithLabelValues(OperationHead.String(), priority.String()).Inc()
+	c.requestCounts.getCounter(OperationHead, priority).Inc()
 	_, err := c.store.GetAttributes(name, c.scheduler.Now().Add(c.timeouts.getTimeout()))
 	return err == nil
 }

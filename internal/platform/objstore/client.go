@@ -68,8 +68,23 @@ type Client struct {
 	breakers       [priorityCount]breaker
 	throttledReads throttledReads
 
-	requestCounts, byteCounts, failureCounts *prometheus.CounterVec
-	hedgeCount                               prometheus.Counter
+	requestCounts, byteCounts requestCounters
+	failureCounts             *prometheus.CounterVec
+	hedgeCount                prometheus.Counter
+}
+
+// requestCounters keeps the counters of a vector by operation and priority, since a lookup by labels costs 6% of a small GET.
+type requestCounters struct {
+	vector   *prometheus.CounterVec
+	counters [operationCount][priorityCount]atomic.Pointer[prometheus.Counter]
+}
+
+func (c *requestCounters) getCounter(operation Operation, priority Priority) prometheus.Counter {
+	cached := &c.counters[operation][priority]
+	if cached.Load() == nil {
+		cached.Store(new(c.vector.WithLabelValues(operation.String(), priority.String())))
+	}
+	return *cached.Load()
 }
 
 // NewClient returns a Client for store. metrics may be nil.
@@ -84,8 +99,8 @@ func NewClient(store Store, scheduler sched.Scheduler, metrics prometheus.Regist
 		store: store, scheduler: scheduler, options: options, limiter: newPrefixLimiter(scheduler, options.MaxRequestCount),
 		deletes:       deletePacer{mutex: sched.NewMutex(scheduler)},
 		timeouts:      timeoutEstimator{minimum: options.AttemptTimeout, timeout: options.AttemptTimeout},
-		requestCounts: newCounters("tierkv_object_requests_total", "Object requests sent, retries and hedges included.", "operation", "priority"),
-		byteCounts:    newCounters("tierkv_object_bytes_total", "Bytes moved by successful object requests.", "operation", "priority"),
+		requestCounts: requestCounters{vector: newCounters("tierkv_object_requests_total", "Object requests sent, retries and hedges included.", "operation", "priority")},
+		byteCounts:    requestCounters{vector: newCounters("tierkv_object_bytes_total", "Bytes moved by successful object requests.", "operation", "priority")},
 		failureCounts: newCounters("tierkv_object_failures_total", "Object requests that failed or moved damaged bytes.", "cause"),
 		hedgeCount:    factory.NewCounter(prometheus.CounterOpts{Name: "tierkv_object_hedges_total", Help: "Second GETs sent for slow reads."}),
 	}
@@ -196,7 +211,7 @@ func (c call) sendAdmitted(slot requestSlot, operation Operation, size int64, se
 	if deadline.After(c.deadline) {
 		deadline = c.deadline
 	}
-	client.requestCounts.WithLabelValues(operation.String(), c.priority.String()).Inc()
+	client.requestCounts.getCounter(operation, c.priority).Inc()
 	client.activity.startedCount.Add(1)
 	err := send(deadline)
 	breaker.recordResult(&c, sendTime, err)
@@ -204,7 +219,7 @@ func (c call) sendAdmitted(slot requestSlot, operation Operation, size int64, se
 	var overloadErr error
 	switch {
 	case err == nil:
-		client.byteCounts.WithLabelValues(operation.String(), c.priority.String()).Add(float64(size))
+		client.byteCounts.getCounter(operation, c.priority).Add(float64(size))
 		client.timeouts.recordLatency(client.scheduler.Now().Sub(transferEnd))
 	case errors.Is(err, ErrThrottled):
 		client.failureCounts.WithLabelValues("throttled").Inc()

@@ -16,6 +16,34 @@ var (
 	errPendingPut = errors.New("a failed put may yet replace the object")
 )
 
+// putBody is the content of an object with its CRC-32C.
+type putBody struct {
+	data     []byte
+	checksum uint32
+}
+
+// newPutBody yields between chunks, since the checksum of a full object takes about 10 ms.
+func (c *Client) newPutBody(data []byte) putBody {
+	body, yielder := putBody{data: data}, c.scheduler.NewYielder()
+	for chunk := range slices.Chunk(data, pacedChunkBytes) {
+		yielder.YieldIfDue()
+		body.checksum = codec.ExtendChecksum(body.checksum, chunk)
+	}
+	return body
+}
+
+// checksumStore is a Store that would otherwise compute the checksum of a put itself.
+type checksumStore interface {
+	putBodyIfVersion(name string, body putBody, expected Version, deadline time.Time) error
+}
+
+func putIfVersion(store Store, name string, body putBody, expected Version, deadline time.Time) error {
+	if checksummed, takesChecksum := store.(checksumStore); takesChecksum {
+		return checksummed.putBodyIfVersion(name, body, expected, deadline)
+	}
+	return store.PutIfVersion(name, body.data, expected, deadline)
+}
+
 // PutVerified stores data and confirms the stored size and checksum. It also replaces a damaged object of that name.
 // Every put is conditional on the version last seen, so an abandoned attempt that lands late cannot overwrite the verified object.
 func (c *Client) PutVerified(priority Priority, name string, data []byte, deadline time.Time) error {
@@ -38,17 +66,18 @@ func (c *Client) PutUnconfirmed(priority Priority, name string, data []byte, dea
 	}
 	// pendingVersions holds the conditions of the failed puts. A server can give equal content the same version again.
 	var pendingVersions []Version
+	body := c.newPutBody(data)
 	err := call.retryAttempt(func() (err error) {
 		if needsPut {
 			err := call.sendPut(name, int64(len(data)), func(deadline time.Time) error {
-				return c.pacedStores[priority].PutIfVersion(name, data, version, deadline)
+				return putIfVersion(c.pacedStores[priority], name, body, version, deadline)
 			})
 			if err != nil && !errors.Is(err, ErrConflict) {
 				pendingVersions = append(pendingVersions, version)
 				return err
 			}
 		}
-		version, needsPut, err = call.verifyObject(name, data)
+		version, needsPut, err = call.verifyObject(name, body)
 		if err == nil && version != VersionAbsent && slices.Contains(pendingVersions, version) {
 			return errPendingPut
 		}
@@ -68,9 +97,10 @@ func (c *Client) PutUnconfirmed(priority Priority, name string, data []byte, dea
 	}, nil
 }
 
-// verifyObject returns the stored version, and fails unless the object equals data.
+// verifyObject returns the stored version, and fails unless the object equals body.
 // isDamaged is set only on evidence that it is absent or differs, which one bad body is not.
-func (c *call) verifyObject(name string, data []byte) (_ Version, isDamaged bool, _ error) {
+func (c *call) verifyObject(name string, body putBody) (_ Version, isDamaged bool, _ error) {
+	data := body.data
 	attributes, err := c.getAttributes(name)
 	switch {
 	case err != nil:
@@ -78,7 +108,7 @@ func (c *call) verifyObject(name string, data []byte) (_ Version, isDamaged bool
 	case attributes.Size != int64(len(data)):
 		isDamaged = true
 	case attributes.HasChecksum:
-		isDamaged = attributes.Checksum != codec.ComputeChecksum(data)
+		isDamaged = attributes.Checksum != body.checksum
 	default:
 		request := ReadRequest{Priority: c.priority, Name: name, Length: attributes.Size, IsWholeObject: true}
 		request.Verify = func(stored []byte) error {

@@ -217,24 +217,29 @@ func (s *S3) CheckBucket(deadline time.Time) error {
 
 // Put implements Store.
 func (s *S3) Put(name string, data []byte, deadline time.Time) error {
-	return s.putObject(&s3.PutObjectInput{Key: &name}, data, deadline)
+	return s.putObject(&s3.PutObjectInput{Key: &name}, putBody{data, codec.ComputeChecksum(data)}, deadline)
 }
 
 // PutIfVersion implements Store.
 func (s *S3) PutIfVersion(name string, data []byte, expected Version, deadline time.Time) error {
+	return s.putBodyIfVersion(name, putBody{data, codec.ComputeChecksum(data)}, expected, deadline)
+}
+
+func (s *S3) putBodyIfVersion(name string, body putBody, expected Version, deadline time.Time) error {
 	// Amazon S3 takes an ETag with or without its quotes, and Ceph only without.
 	input := &s3.PutObjectInput{Key: &name, IfMatch: aws.String(strings.Trim(string(expected), `"`))}
 	if expected == VersionAbsent {
 		input.IfMatch, input.IfNoneMatch = nil, aws.String("*")
 	}
-	err := s.putObject(input, data, deadline)
+	err := s.putObject(input, body, deadline)
 	if errors.Is(err, ErrNotFound) {
 		return fmt.Errorf("%w: it no longer exists", ErrConflict)
 	}
 	return err
 }
 
-func (s *S3) putObject(input *s3.PutObjectInput, data []byte, deadline time.Time) error {
+func (s *S3) putObject(input *s3.PutObjectInput, content putBody, deadline time.Time) error {
+	data := content.data
 	ctx, cancel := newRequestContext(deadline)
 	defer cancel()
 	body := &revocableReader{reader: bytes.NewReader(data)}
@@ -253,7 +258,7 @@ func (s *S3) putObject(input *s3.PutObjectInput, data []byte, deadline time.Time
 		io.Seeker
 	}{&pacedReader{Reader: body, pace: s.pace}, body}
 	input.ContentLength = aws.Int64(int64(len(data)))
-	input.ChecksumCRC32C = aws.String(FormatChecksum(codec.ComputeChecksum(data)))
+	input.ChecksumCRC32C = aws.String(FormatChecksum(content.checksum))
 	// The signed checksum header covers the body, so the signature need not hash it too.
 	output, err := s.client.PutObject(ctx, input, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
 	if err != nil {

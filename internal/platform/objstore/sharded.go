@@ -108,6 +108,10 @@ func (s *Sharded) PutIfVersion(name string, data []byte, expected Version, deadl
 	return s.shards[s.getShardIndex(name)].PutIfVersion(name, data, expected, deadline)
 }
 
+func (s *Sharded) putBodyIfVersion(name string, body putBody, expected Version, deadline time.Time) error {
+	return putIfVersion(s.shards[s.getShardIndex(name)], name, body, expected, deadline)
+}
+
 // Get implements Store.
 func (s *Sharded) Get(name string, offset, length int64, deadline time.Time) ([]byte, error) {
 	return s.getInto(nil, name, offset, length, deadline)
