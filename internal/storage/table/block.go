@@ -223,6 +223,7 @@ func VerifyTable(info Info, reader io.ReaderAt) error {
 func verifyBlocks(metadata Metadata, source BlockSource) error {
 	defer source.Release()
 	cursor := metadata.NewCursor(keyspace.Span{}, Forward)
+	defer cursor.recycleBlocks()
 	for ; cursor.PeekBlock(0) != nil; cursor.SkipBlocks(1) {
 		stored, err := source.ReadBlock(cursor)
 		if err != nil {
