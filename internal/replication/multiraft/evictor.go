@@ -48,14 +48,11 @@ func (w retentionWindows) selectWindow(s *hostedReplica) retentionWindow {
 
 // countExpired returns how many of the oldest references state allows to be evicted and were created outside window.
 func countExpired(references []engine.Reference, state *rangestate.State, window retentionWindow) int {
-	if len(references) == 0 || !window.isExpired(references[len(references)-1].CreatedAt) {
-		return 0
+	start := len(references)
+	for start > 0 && window.isExpired(references[start-1].CreatedAt) {
+		start--
 	}
-	count, evictableCount := 0, hotlist.CountEvictable(references, state)
-	for count < evictableCount && window.isExpired(references[len(references)-1-count].CreatedAt) {
-		count++
-	}
-	return count
+	return hotlist.CountEvictable(references[start:], state)
 }
 
 // SetEvictionGuard must be called before Start.
@@ -114,7 +111,7 @@ func (m *Manager) narrowWindow(window retentionWindow, now, byteCount int64) ret
 		references := s.replica.GetHot().Version.GetReferences()
 		// A table goes only with all older ones, whose creation times may be later if they came from another clock.
 		createdAt := int64(math.MinInt64)
-		for _, reference := range slices.Backward(references[len(references)-countExpired(references, s.replica.GetState(), retentionWindow{}):]) {
+		for _, reference := range slices.Backward(references[len(references)-s.countEvictable():]) {
 			createdAt = max(createdAt, reference.CreatedAt)
 			age := now - createdAt
 			if !s.isFollower() {
@@ -248,6 +245,7 @@ type tierUsage struct {
 	deferredDeletions deletion.Size
 	// evictableSince is the creation time of the table that would be evicted first, or math.MaxInt64 if none is evictable.
 	evictableSince int64
+	evictableCount int
 	// state and hot are what the evictable tables were computed from.
 	state *rangestate.State
 	hot   *engine.Version
@@ -255,6 +253,15 @@ type tierUsage struct {
 
 func (u *tierUsage) hasExpired(window retentionWindow) bool {
 	return u.evictableSince <= window.start || u.evictableSince != math.MaxInt64 && window.isExpired(u.evictableSince)
+}
+
+// countEvictable returns how many of the oldest hot references are uploaded.
+func (s *hostedReplica) countEvictable() int {
+	state, hot := s.replica.GetState(), s.replica.GetHot().Version
+	if s.usage.state == state && s.usage.hot == hot {
+		return s.usage.evictableCount
+	}
+	return countExpired(hot.GetReferences(), state, retentionWindow{})
 }
 
 func (s *hostedReplica) refreshUsage() {
@@ -269,6 +276,7 @@ func (s *hostedReplica) refreshUsage() {
 		references := hot.GetReferences()
 		if evictable := references[len(references)-hotlist.CountEvictable(references, state):]; len(evictable) > 0 {
 			s.usage.evictableBytes, s.usage.evictableSince = engine.SumBytes(evictable), evictable[len(evictable)-1].CreatedAt
+			s.usage.evictableCount = len(evictable)
 		}
 	}
 	s.usage.deferredDeletions = s.replica.MeasureDeletions().SumDeferred()
@@ -289,7 +297,7 @@ func (m *Manager) measureTierUsage(window retentionWindow) (total tierUsage, has
 		total.evictableBytes += usage.evictableBytes
 		total.runCount, total.evictableSince = max(total.runCount, usage.runCount), min(total.evictableSince, usage.evictableSince)
 	}
-	m.visitSelectedReplicas(func(s *hostedReplica) bool {
+	m.visitPrefetchedReplicas(prefetchUsage, func(s *hostedReplica) bool {
 		if !s.needsScan(scanUsage) {
 			addUsage(&s.usage)
 		}

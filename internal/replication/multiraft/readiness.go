@@ -76,7 +76,7 @@ func (m *Manager) listPeerIDs() []keyspace.NodeID {
 }
 
 func (m *Manager) listLags(nodeID keyspace.NodeID) (lags []replicaLag, _ error) {
-	m.visitReplicas(func(s *hostedReplica) {
+	m.visitSelectedReplicas(func(s *hostedReplica) bool { return s.needsScan(scanNonFollower) }, func(s *hostedReplica) {
 		if !s.replica.IsLeader() {
 			return
 		}

@@ -22,7 +22,7 @@ func (m *Manager) truncateLogs() {
 	var heldBytes int64
 	// This is read before the scan, so it is below any record that the scan misses.
 	neededSequence := m.log.GetLastSequence() + 1
-	m.visitSelectedReplicas(func(s *hostedReplica) bool {
+	m.visitPrefetchedReplicas(prefetchLogs, func(s *hostedReplica) bool {
 		if s.oldestSequence != 0 {
 			neededSequence = min(neededSequence, s.oldestSequence)
 		}

@@ -48,6 +48,26 @@ func (m *Manager) visitReplicaFields(visit func(s *hostedReplica)) {
 // visitSelectedReplicas calls isSelected for every hosted replica, and visit for those that it accepts. Only visit may read the replica.
 // Both run under the worker's mutex, which is released after each chunk, so that requests do not wait for the whole scan.
 func (m *Manager) visitSelectedReplicas(isSelected func(s *hostedReplica) bool, visit func(s *hostedReplica)) {
+	m.visitPrefetchedReplicas(prefetchStatus, isSelected, visit)
+}
+
+// prefetchLogs loads what a scan of the logs' sizes reads, which is a quarter of prefetchStatus.
+func prefetchLogs(hostedReplicas []*hostedReplica) {
+	for _, s := range hostedReplicas {
+		prefetch.LoadLines(s, followerLines)
+	}
+}
+
+// prefetchUsage is prefetchStatus for a scan that calls GetUsage.
+func prefetchUsage(hostedReplicas []*hostedReplica) {
+	prefetchStatus(hostedReplicas)
+	for _, s := range hostedReplicas {
+		s.replica.PrefetchUsage()
+	}
+}
+
+// visitPrefetchedReplicas is visitSelectedReplicas with a function that loads the memory that visit reads.
+func (m *Manager) visitPrefetchedReplicas(prefetchReplicas func([]*hostedReplica), isSelected func(s *hostedReplica) bool, visit func(s *hostedReplica)) {
 	selected, yielder := make([]*hostedReplica, 0, chunkLength), m.Scheduler.NewYielder()
 	for _, w := range m.workers {
 		w.mutex.Lock()
@@ -65,7 +85,7 @@ func (m *Manager) visitSelectedReplicas(isSelected func(s *hostedReplica) bool, 
 						selected = append(selected, s)
 					}
 				}
-				prefetchStatus(selected)
+				prefetchReplicas(selected)
 				for _, s := range selected {
 					visit(s)
 				}

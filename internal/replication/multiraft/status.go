@@ -35,7 +35,7 @@ func (m *Manager) listStatuses(includesFollowers bool) []nodeapi.ReplicaStatus {
 			unsorted = nodeapi.StatusPool.Append(unsorted, s.status)
 		}
 	}
-	m.visitSelectedReplicas(func(s *hostedReplica) bool {
+	m.visitPrefetchedReplicas(prefetchUsage, func(s *hostedReplica) bool {
 		if !s.needsScan(scanStatus) {
 			addStatus(s)
 		}
@@ -124,7 +124,7 @@ func (m *Manager) countReplicas() (replicaCount, leaderCount int) {
 			leaderCount++
 		}
 	}
-	m.visitSelectedReplicas(func(s *hostedReplica) bool {
+	m.visitPrefetchedReplicas(prefetchLogs, func(s *hostedReplica) bool {
 		switch {
 		case !s.needsScan(scanNonFollower):
 			addReplica(true, false)

@@ -45,6 +45,16 @@ func (r *Replica) PrefetchState() {
 	}
 }
 
+// PrefetchUsage starts loading what GetUsage reads beyond the replica's own fields and its state.
+func (r *Replica) PrefetchUsage() {
+	if r.hot.Version != nil {
+		prefetch.LoadValue(r.hot.Version)
+	}
+	if len(r.memtables) > 0 {
+		prefetch.LoadValue(r.memtables[0].Memtable)
+	}
+}
+
 // PrefetchQueues starts loading what an event and ProcessEvents read beyond the replica's own fields.
 func (r *Replica) PrefetchQueues() {
 	r.group.PrefetchQueues()
