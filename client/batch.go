@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
-	"github.com/curlew-grid/tierkv/internal/routing/rpc"
 )
 
 // A batch has at most MaxBatchCount keys, and its keys, values and expected values total at most MaxBatchSize bytes.
@@ -36,7 +34,7 @@ func (c *Client) BatchGet(ctx context.Context, keys [][]byte) ([]GetResult, erro
 	}
 	var firstErr error
 	results := make([]GetResult, len(keys))
-	for i, response := range rpc.ExecuteBatch(ctx, c.router, requests, time.Time{}) {
+	for i, response := range c.executeBatch(ctx, requests) {
 		if results[i].Value, results[i].Err = convertGetResponse(ctx, &response); response.Status != kv.StatusNotFound {
 			firstErr = cmp.Or(firstErr, results[i].Err)
 		}
@@ -70,7 +68,7 @@ func (c *Client) BatchWrite(ctx context.Context, writes []Write) ([]error, error
 		return nil, newInvalidArgumentError(err)
 	}
 	results := make([]error, len(writes))
-	for i, response := range rpc.ExecuteBatch(ctx, c.router, requests, time.Time{}) {
+	for i, response := range c.executeBatch(ctx, requests) {
 		results[i] = convertWriteResponse(ctx, &response)
 	}
 	return results, cmp.Or(results...)

@@ -73,10 +73,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		return &Client{router: clusterRouter}, nil
 	}
 	clusterRouter.Close()
-	if hasDeadline && !time.Now().Before(deadline) {
-		// The router's timer can fire before that of ctx, whose error the result must match.
-		<-ctx.Done()
-	}
+	waitForExpiredContext(ctx)
 	if err == nil {
 		err = kv.NewError(kv.StatusRetry, "interrupted")
 	}
@@ -158,7 +155,25 @@ func (c *Client) executeConditional(ctx context.Context, write Write) error {
 }
 
 func (c *Client) executeRequest(ctx context.Context, request kv.Request) kv.Response {
-	return rpc.Execute(ctx, c.router, request, time.Time{})
+	deadline, _ := ctx.Deadline()
+	response := rpc.Execute(ctx, c.router, request, deadline)
+	if response.Status > kv.StatusConditionFailed {
+		waitForExpiredContext(ctx)
+	}
+	return response
+}
+
+func (c *Client) executeBatch(ctx context.Context, requests []kv.Request) []kv.Response {
+	deadline, _ := ctx.Deadline()
+	defer waitForExpiredContext(ctx)
+	return rpc.ExecuteBatch(ctx, c.router, requests, deadline)
+}
+
+// waitForExpiredContext lets ctx end if its deadline has passed. The router's timer can fire first, and the result must match the error of ctx.
+func waitForExpiredContext(ctx context.Context) {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && !time.Now().Before(deadline) {
+		<-ctx.Done()
+	}
 }
 
 func (c *Client) executeWrite(ctx context.Context, request kv.Request) error {

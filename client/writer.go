@@ -29,6 +29,7 @@ type WriterOptions struct {
 	// MaxPendingBytes bounds their keys and values. The default is 128 MiB.
 	MaxPendingBytes int
 	// Timeout bounds the retries of each write. The default is 30 seconds.
+	// It restarts while an unsent write waits behind others that succeed, as on a slow link or for a busy key, unless a node is overloaded.
 	Timeout time.Duration
 }
 
@@ -140,7 +141,7 @@ func (w *Writer) startWrite(ctx context.Context, kind kv.Kind, key, value []byte
 	buffer := append(append(slices.Grow(write.buffer[:0], size), key...), value...)
 	request.Key, request.Value = buffer[:len(key):len(key)], buffer[len(key):]
 	*write = pendingWrite{
-		operation: router.Operation{Request: request, Deadline: time.Now().Add(w.options.Timeout), Completer: write},
+		operation: router.Operation{Request: request, Deadline: time.Now().Add(w.options.Timeout), RenewedTimeout: w.options.Timeout, Completer: write},
 		writer:    w, buffer: buffer, keyHash: keyHash, tag: tag, sequence: w.addPending(size),
 	}
 	previous := w.writes.replaceNewest(write)
@@ -229,7 +230,7 @@ func (p *pendingWrite) CompleteOperation(operation *router.Operation) {
 	}
 
 	w.mutex.Lock()
-	ready := p.unblockSuccessor(make([]*router.Operation, 0, 1))
+	ready := p.unblockSuccessor(make([]*router.Operation, 0, 1), operation)
 	w.recordError(err)
 	for write := oldest; write != nil; write = write.superseded {
 		w.removePending(write.sequence, len(write.buffer))
@@ -337,7 +338,7 @@ func (w *Writer) Flush(ctx context.Context) error {
 	return current.firstErr
 }
 
-// Close refuses further writes and then flushes, which WriterOptions.Timeout bounds.
+// Close refuses further writes and then flushes. That ends at most WriterOptions.Timeout after the last success.
 func (w *Writer) Close() error {
 	w.mutex.Lock()
 	w.isClosed = true

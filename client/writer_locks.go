@@ -72,7 +72,7 @@ func (w *Writer) WriteAtomically(ctx context.Context, writes []Write, tag uint64
 
 func (w *Writer) startLockedWrite(ctx context.Context, write *lockedWrite, request *kv.Request, tag uint64) error {
 	*write = lockedWrite{
-		operation: router.Operation{Request: *request, Completer: write},
+		operation: router.Operation{Request: *request, RenewedTimeout: w.options.Timeout, Completer: write},
 		writer:    w, buffer: write.buffer, tag: tag, size: request.GetDataSize(), locks: write.locks[:0],
 	}
 	w.mutex.Lock()
@@ -138,22 +138,35 @@ func (w *Writer) acquireLock(write *lockedWrite, key []byte, sharedCondition kv.
 	}
 }
 
-// unblockSuccessor appends the operations that may be sent now that p has finished. It requires the mutex.
-func (p *pendingWrite) unblockSuccessor(ready []*router.Operation) []*router.Operation {
+// unblockSuccessor appends the operations that may be sent now that p has ended with finished. It requires the mutex.
+func (p *pendingWrite) unblockSuccessor(ready []*router.Operation, finished *router.Operation) []*router.Operation {
 	successor := p.successor
 	if successor == nil {
 		return ready
 	}
 	if successor.predecessor = nil; !successor.isLock() {
+		inheritDeadline(&successor.operation, finished)
 		return append(ready, &successor.operation)
 	}
 	for _, write := range *successor.lock.blocked {
+		inheritDeadline(&write.operation, finished)
 		if write.blockedCount--; write.blockedCount == 0 {
 			ready = append(ready, &write.operation)
 		}
 	}
 	successor.lock.blocked = nil
 	return ready
+}
+
+// inheritDeadline makes the timeout of a key's waiting writes run from its last result, so that only an outage fails them, and all at once.
+func inheritDeadline(successor, finished *router.Operation) {
+	deadline := finished.Deadline
+	if finished.Response.Status <= kv.StatusConditionFailed {
+		deadline = time.Now().Add(successor.RenewedTimeout)
+	}
+	if deadline.After(successor.Deadline) {
+		successor.Deadline = deadline
+	}
 }
 
 // CompleteOperation implements router.Completer.
@@ -167,7 +180,7 @@ func (l *lockedWrite) CompleteOperation(operation *router.Operation) {
 	w.mutex.Lock()
 	for _, entry := range l.locks {
 		if entry.lock.holderCount--; entry.lock.holderCount == 0 {
-			ready = entry.unblockSuccessor(ready)
+			ready = entry.unblockSuccessor(ready, operation)
 			w.writes.releaseWrite(entry)
 		}
 	}

@@ -94,8 +94,11 @@ type connection struct {
 	inFlight    inFlightTable
 	lateAnswers lateAnswers
 	pacer       pacer
-	throttle    throttle
+	throttles   [classCount]throttle
+	progress    [classCount]classProgress
 	sequence    uint64
+	// late holds the result of removeLateOperations until the next tick.
+	late []*Operation
 
 	// canCompactPuts and canReadImportFields come from the handshake. frameContext belongs to the frame that is being encoded.
 	canCompactPuts      bool
@@ -283,22 +286,8 @@ func (c *connection) finishHandshake(response *kv.Response) {
 
 // takeQueued requires the mutex.
 func (c *connection) takeQueued(isSelected func(*Operation) bool) (selected []*Operation) {
-	for class, queue := range c.queued {
-		kept := queue[:0]
-		for index, operation := range queue {
-			if ahead := index + prefetchDistance; ahead < len(queue) {
-				prefetch.LoadValue(queue[ahead])
-			}
-			if isSelected(operation) {
-				selected = append(selected, operation)
-			} else if len(selected) == 0 {
-				kept = queue[:index+1] // A store would cost a write barrier.
-			} else {
-				kept = append(kept, operation)
-			}
-		}
-		clear(queue[len(kept):])
-		c.queued[class] = kept
+	for class := range classCount {
+		selected = c.queued.takeSelected(selected, class, isSelected)
 	}
 	return selected
 }
@@ -316,7 +305,8 @@ func (c *connection) closeWithError(cause error) {
 	c.drainIntake()
 	operations := c.inFlight.abandonAttempts(func(slot) bool { return true })
 	operations = append(operations, slices.Concat(c.queued[:]...)...)
-	c.queued, c.inFlight, c.lateAnswers = sendQueues{}, inFlightTable{}, nil
+	operations = append(operations, c.late...)
+	c.queued, c.inFlight, c.lateAnswers, c.late = sendQueues{}, inFlightTable{}, nil, nil
 	c.mutex.Unlock()
 	c.closeStream()
 	c.sendable.Notify()

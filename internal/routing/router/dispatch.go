@@ -275,7 +275,7 @@ func (r *Router) handleResponse(operation *Operation, source *connection, now ti
 			return
 		}
 		if response.IsOverloaded() {
-			attempts.refusedBy, attempts.wasShed = nil, true
+			attempts.refusedBy = nil
 		}
 		if response.Message != "" {
 			attempts.refusal = new(response.Message)

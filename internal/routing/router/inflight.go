@@ -17,6 +17,7 @@ type inFlightTable struct {
 	slots       []slot
 	freeIndexes []uint32
 	weights     [classCount]int64
+	writeCounts [classCount]int
 	writeCount  int
 	// sampleTag, unless zero, is a data request whose age stands for that of all, so that no tick searches the slots.
 	sampleTag uint64
@@ -47,6 +48,7 @@ func (t *inFlightTable) addOperation(operation *Operation, tick int) (tag uint64
 	}
 	t.weights[t.slots[index].class] += t.slots[index].weight
 	if t.slots[index].isWrite {
+		t.writeCounts[t.slots[index].class]++
 		t.writeCount++
 	}
 	if t.sampleTag == 0 && !operation.isMethod() {
@@ -91,6 +93,7 @@ func (t *inFlightTable) removeOperation(tag uint64) *Operation {
 	operation := s.operation
 	t.weights[s.class] -= s.weight
 	if s.isWrite {
+		t.writeCounts[s.class]--
 		t.writeCount--
 	}
 	if tag == t.sampleTag {

@@ -76,7 +76,7 @@ func skipTickIfIdle(connections []*connection) bool {
 	for _, c := range connections {
 		c.mutex.Lock()
 		isIdle := c.state == stateFailed ||
-			c.state == stateReady && c.progressTick == c.tick && c.inFlight.getCount() == 0 && c.queued.isEmpty() && !c.throttle.isActive()
+			c.state == stateReady && c.progressTick == c.tick && c.inFlight.getCount() == 0 && c.queued.isEmpty() && !c.isThrottled() && len(c.late) == 0
 		c.mutex.Unlock()
 		if !isIdle {
 			return false

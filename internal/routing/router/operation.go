@@ -15,6 +15,9 @@ type Operation struct {
 	Request kv.Request
 	// Deadline ends the retries. A zero Deadline never passes. For a node's router, it also ends the time in which a leader accepts a write.
 	Deadline time.Time
+	// RenewedTimeout, unless zero, postpones Deadline to that long after each result on the connection in whose queue the first attempt waits.
+	// It does not apply while the node refuses requests for lack of CPU time.
+	RenewedTimeout time.Duration
 	// SkipsBackoff makes the operation complete with its failure where it would wait for its next attempt.
 	SkipsBackoff bool
 	// IsDeferrable lets the first attempt wait up to maxDeferralPeriod for others, or until SendDeferred. The router clears it.
@@ -44,8 +47,6 @@ type attemptState struct {
 	hasAcceptedStamp bool
 	// mayWaitForBucket puts a conditional write in classColdConditional.
 	mayWaitForBucket bool
-	// wasShed is set once an overloaded leader has refused an attempt.
-	wasShed          bool
 	redirectCount    uint8 // retries since the last backoff
 	stallCount       uint8
 	ambiguousCount   uint32        // attempts that have set isAmbiguous
@@ -67,7 +68,7 @@ func (a *attemptState) getDiskLimitEndTime() time.Time {
 }
 
 // hasPriority reports whether the operation passes a connection's queue: its deduplication window would end in a long one, or it has waited there already.
-func (a *attemptState) hasPriority() bool { return a.isAmbiguous || a.wasShed || a.group != nil }
+func (a *attemptState) hasPriority() bool { return a.isAmbiguous || !a.firstFailureTime.IsZero() }
 
 // Completer receives finished operations.
 type Completer interface {

@@ -124,7 +124,10 @@ func (c *connection) matchAnswers(answers []answer, nodeStamp kv.DeduplicationTi
 				continue
 			}
 			answered := *s
-			if chunk[i].operation = c.inFlight.removeOperation(answered.tag); c.throttle.isActive() || chunk[i].response.Status == kv.StatusRetry {
+			if chunk[i].response.Status <= kv.StatusConditionFailed {
+				c.progress[answered.class].recordAnswer(&answered, c.tick, now)
+			}
+			if chunk[i].operation = c.inFlight.removeOperation(answered.tag); c.throttles[answered.class].isActive() || chunk[i].response.Status == kv.StatusRetry {
 				c.adjustWindow(&answered, &chunk[i].response)
 			}
 		}

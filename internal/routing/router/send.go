@@ -91,6 +91,11 @@ func (c *connection) takeFrame() (frame *frameBuffer, sendTime time.Time) {
 		}
 		return nil, sendTime
 	}
+	c.removeLateOperations(now)
+	if sendable, sendableCount = c.listSendable(); sendableCount == 0 {
+		c.sendable.Notify()
+		return nil, time.Time{}
+	}
 	return c.encodeFrame(now, &sendable), now
 }
 
@@ -101,7 +106,7 @@ func (c *connection) trimToFrame(sendable *sendQueues) (size int) {
 	for offset := range classCount {
 		class := (c.firstClass + offset) % classCount
 		queue, count := sendable[class], 0
-		if class == classData && c.throttle.isActive() {
+		if c.throttles[class].isActive() {
 			queue = trimToWeight(queue, c.getFreeWeight(class))
 		}
 		for ; count < len(queue) && totalCount < maxSentRequestCount; count, totalCount = count+1, totalCount+1 {
@@ -143,6 +148,7 @@ func (c *connection) encodeFrame(now time.Time, sendable *sendQueues) *frameBuff
 		}
 		c.queued.removeFirst(class, len(sendable[class]))
 	}
+	c.markEmptyQueues()
 	if _, remainingCount := c.listSendable(); remainingCount == 0 {
 		c.pacer = pacer{}
 	}

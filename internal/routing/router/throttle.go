@@ -1,6 +1,8 @@
 package router
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
@@ -26,7 +28,7 @@ const (
 	minRateSampleCount = 8
 )
 
-// throttle shrinks the window of classData to what an overloaded node admits, so that the excess waits here and
+// throttle shrinks the window of one requestClass to what an overloaded node admits, so that the excess waits here and
 // costs the node nothing (journal/bugs/overload-loses-outcomes.md). The zero value is inactive.
 type throttle struct {
 	// windowWeight is zero while the throttle is inactive.
@@ -35,25 +37,32 @@ type throttle struct {
 	// meanAnswerCount is the mean of answerCount over recent intervals of rateTicks.
 	answerCount, sampleCount int
 	meanAnswerCount          float64
+	// nextSearchTick is apart from the connection's, whose searches for expired operations would take every turn.
+	nextSearchTick int
 }
 
 func (t *throttle) isActive() bool { return t.windowWeight != 0 }
 
+// isThrottled requires the mutex.
+func (c *connection) isThrottled() bool {
+	return slices.ContainsFunc(c.throttles[:], func(t throttle) bool { return t.isActive() })
+}
+
 // getFreeWeight returns how much of the window of class is unused. It requires the mutex.
 func (c *connection) getFreeWeight(class requestClass) int64 {
-	if class == classData && c.throttle.isActive() {
-		return c.throttle.windowWeight - c.inFlight.weights[class]
+	if c.isAtWriteLimit(class) {
+		return 0
 	}
-	return maxInFlightWeight - c.inFlight.weights[class]
+	return cmp.Or(c.throttles[class].windowWeight, maxInFlightWeight) - c.inFlight.weights[class]
 }
 
 // adjustWindow takes the response to an attempt that has just left inFlight. It requires the mutex.
 func (c *connection) adjustWindow(answered *slot, response *kv.Response) {
-	switch t := &c.throttle; {
+	switch t := &c.throttles[answered.class]; {
 	case response.IsOverloaded():
-		t.windowWeight, t.refusalTick = max(c.inFlight.weights[classData], minThrottledWeight), c.tick
+		t.windowWeight, t.refusalTick = max(c.inFlight.weights[answered.class], minThrottledWeight), c.tick
 		c.graceEndTick = max(c.graceEndTick, c.tick+overloadTicks)
-	case t.isActive() && response.Status != kv.StatusRetry && answered.class == classData:
+	case t.isActive() && response.Status != kv.StatusRetry:
 		t.answerCount++
 		t.growWindow(answered.weight)
 	}
@@ -63,10 +72,10 @@ func (t *throttle) growWindow(weight int64) {
 	t.windowWeight = min(t.windowWeight+weight/windowGrowthDivisor, maxInFlightWeight)
 }
 
-// tickThrottle returns the queued operations that an overloaded node cannot answer before their deadlines. It requires the mutex.
-func (c *connection) tickThrottle(now time.Time) []*Operation {
+// tickThrottle returns the queued operations of class that an overloaded node cannot answer before their deadlines. It requires the mutex.
+func (c *connection) tickThrottle(class requestClass, now time.Time) []*Operation {
 	const minBacklogCount = 128
-	t := &c.throttle
+	t := &c.throttles[class]
 	if !t.isActive() {
 		return nil
 	}
@@ -75,7 +84,7 @@ func (c *connection) tickThrottle(now time.Time) []*Operation {
 		t.growWindow(t.windowWeight)
 		c.sendable.Notify()
 	}
-	if quietTicks >= overloadTicks && t.windowWeight == maxInFlightWeight && len(c.queued[classData]) < minBacklogCount {
+	if quietTicks >= overloadTicks && t.windowWeight == maxInFlightWeight && len(c.queued[class]) < minBacklogCount {
 		*t = throttle{}
 		return nil
 	}
@@ -84,24 +93,21 @@ func (c *connection) tickThrottle(now time.Time) []*Operation {
 	}
 	t.sampleCount = min(t.sampleCount+1, minRateSampleCount)
 	t.meanAnswerCount += (float64(t.answerCount) - t.meanAnswerCount) / float64(t.sampleCount)
-	if t.answerCount = 0; !c.beginQueueSearch() {
+	if t.answerCount = 0; !beginQueueSearch(&t.nextSearchTick, c.tick, len(c.queued[class])) {
 		return nil
 	}
-	return c.takeExcess(now)
+	return c.takeExcess(class, now)
 }
 
 // takeExcess requires the mutex. A request that is sent just before its deadline would waste the node's time and end as unknown.
-func (c *connection) takeExcess(now time.Time) []*Operation {
+func (c *connection) takeExcess(class requestClass, now time.Time) []*Operation {
 	const searchInterval = time.Duration(rateTicks) * tickInterval
 	var serviceTime time.Duration
-	if t := &c.throttle; t.sampleCount == minRateSampleCount && t.meanAnswerCount >= 1 {
+	if t := &c.throttles[class]; t.sampleCount == minRateSampleCount && t.meanAnswerCount >= 1 {
 		serviceTime = time.Duration(float64(searchInterval) / t.meanAnswerCount)
 	}
 	sendTime := now
-	return c.takeQueued(func(operation *Operation) bool {
-		if operation.getClass() != classData {
-			return false
-		}
+	return c.queued.takeSelected(nil, class, func(operation *Operation) bool {
 		if !operation.canMeetDeadline(now, sendTime) {
 			return true
 		}
@@ -127,9 +133,10 @@ func (o *Operation) canMeetDeadline(now, sendTime time.Time) bool {
 // canRetryAfterShedding applies the rule of takeExcess to a retry, which bypasses the queue and so may never be seen by it.
 func (o *Operation) canRetryAfterShedding(now time.Time) bool { return o.canMeetDeadline(now, now) }
 
-func refuseExcess(operations []*Operation) {
+// refuseOperations completes operations that are not in doubt.
+func refuseOperations(operations []*Operation, response *kv.Response) {
 	for _, operation := range operations {
-		operation.Response = kv.OverloadedResponse
+		operation.Response = *response
 		operation.complete()
 	}
 }

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -56,4 +57,43 @@ func TestRepeatedlyShedWriteFailsBeforeItsDeadline(t *testing.T) {
 			}
 		}
 	})
+}
+
+// runBurst submits putCount puts at once, each with a timeout of 10 s, to a node that serves one in each millisecond.
+// It answers with refusal, unless that is nil, while its queue is longer than 500 ms.
+func runBurst(t *testing.T, putCount int, condition kv.Condition, refusal *kv.Response) (unknownCount, refusalCount int) {
+	runSimulated(t, func(f *simulatedFixture) {
+		f.requireStatus(newGet("k"), kv.StatusNotFound)
+		idleTime, pendingCount := f.Now(), putCount
+		f.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+			if delay := max(0, idleTime.Sub(f.Now())) + time.Millisecond; refusal != nil && delay > 500*time.Millisecond {
+				refusalCount++
+				call.Complete(*refusal)
+			} else {
+				idleTime = f.Now().Add(delay)
+				f.runAfter(delay, func() { call.Complete(serve()) })
+			}
+		})
+		completer := CompleterFunc(func(operation *Operation) {
+			if pendingCount--; operation.Response.Status == kv.StatusUnknown {
+				unknownCount++
+			}
+		})
+		for index := range putCount {
+			request := newPut(fmt.Sprint(index), "v")
+			request.Condition = condition
+			f.router.Submit(&Operation{Request: request, Deadline: f.Now().Add(10 * time.Second), Completer: completer})
+		}
+		for pendingCount > 0 {
+			f.Sleep(time.Second)
+		}
+	})
+	return unknownCount, refusalCount
+}
+
+func TestConditionalWritesAreThrottled(t *testing.T) {
+	const putCount = 5000
+	if unknownCount, refusalCount := runBurst(t, putCount, kv.ConditionAbsent, &kv.OverloadedResponse); unknownCount > 0 || refusalCount > 2*putCount {
+		t.Errorf("%d unknown outcomes and %d refusals, expected 0 and at most %d", unknownCount, refusalCount, 2*putCount)
+	}
 }

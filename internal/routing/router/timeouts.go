@@ -4,6 +4,8 @@ import (
 	"errors"
 	"strings"
 	"time"
+
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 )
 
 // searchedCountPerTick bounds the mean rate at which the monitor searches a queue. It holds the mutex meanwhile,
@@ -26,12 +28,12 @@ func (c *connection) lowerDeadline(first *time.Time, operation *Operation) {
 	}
 }
 
-// beginQueueSearch reports whether the last search of the queue is long enough ago. It requires the mutex.
-func (c *connection) beginQueueSearch() bool {
-	if c.tick < c.nextSearchTick {
+// beginQueueSearch reports whether the last search of a queue is long enough ago.
+func beginQueueSearch(nextSearchTick *int, tick, queueLength int) bool {
+	if tick < *nextSearchTick {
 		return false
 	}
-	c.nextSearchTick = c.tick + len(c.queued[classData])/searchedCountPerTick
+	*nextSearchTick = tick + queueLength/searchedCountPerTick
 	return true
 }
 
@@ -42,8 +44,13 @@ func (c *connection) checkTimeouts(now time.Time, isTick, hasCancellations bool)
 	var excess []*Operation
 	if isTick {
 		c.tick++
-		excess = c.tickThrottle(now)
+		c.tickProgress()
+		for class := range classCount {
+			excess = append(excess, c.tickThrottle(class, now)...)
+		}
 	}
+	late := c.late
+	c.late = nil
 	isOpening := c.state == stateConnecting || c.state == stateSuspected
 	if !isOpening && c.inFlight.getCount() == 0 && !c.isHandshakeInFlight && !c.hasAbandonedAttempts {
 		c.progressTick = c.tick
@@ -61,7 +68,8 @@ func (c *connection) checkTimeouts(now time.Time, isTick, hasCancellations bool)
 	}
 	hasTimedOut := isSilent && c.tick >= c.handshakeDeadlineTick
 	c.mutex.Unlock()
-	refuseExcess(excess)
+	refuseOperations(excess, &kv.OverloadedResponse)
+	refuseOperations(late, &lateResponse)
 	if hasTimedOut {
 		c.closeWithError(errStalled)
 	}
@@ -137,8 +145,11 @@ func (c *connection) takeExpired(now time.Time) []*Operation {
 		c.sendable.Notify()
 	}
 	hasExpiredQueued := !c.firstQueuedDeadline.IsZero() && !now.Before(c.firstQueuedDeadline)
-	if c.state == stateSuspected || hasExpiredQueued && c.beginQueueSearch() {
-		expired = append(expired, c.takeQueued(func(operation *Operation) bool { return c.state == stateSuspected || isExpired(operation) })...)
+	if c.state == stateSuspected || hasExpiredQueued && beginQueueSearch(&c.nextSearchTick, c.tick, len(c.queued[classData])+len(c.queued[classConditional])) {
+		expired = append(expired, c.takeQueued(func(operation *Operation) bool {
+			c.renewDeadline(operation)
+			return c.state == stateSuspected || isExpired(operation)
+		})...)
 		c.firstQueuedDeadline = c.firstDeadline
 	} else if !c.firstQueuedDeadline.IsZero() && (c.firstDeadline.IsZero() || c.firstQueuedDeadline.Before(c.firstDeadline)) {
 		c.firstDeadline = c.firstQueuedDeadline

@@ -2,8 +2,10 @@ package router
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/base/prefetch"
 )
 
 // requestClass selects a connection's queue and in-flight window. Each class has its own, so that requests that wait
@@ -18,6 +20,8 @@ const (
 	classColdConditional                     // follows that refusal
 	classData
 	classCount
+	// firstDataClass and the following classes have no methods.
+	firstDataClass = classConditional
 )
 
 // maxSmallMethodSize is the largest request of classMethod, in bytes.
@@ -34,7 +38,7 @@ func (o *Operation) getClass() requestClass {
 	case o.Request.Condition != kv.ConditionNone && o.attempts.mayWaitForBucket:
 		return classColdConditional
 	case o.Request.Condition != kv.ConditionNone && !o.Request.Condition.IsNewer():
-		// A newest-wins write rarely waits, and needs the throttle of classData.
+		// A newest-wins write rarely waits.
 		return classConditional
 	default:
 		return classData
@@ -55,10 +59,7 @@ func (q *sendQueues) prependOperations(operations *sendQueues) {
 		if len(added) == 0 {
 			continue
 		}
-		index := 0
-		for index < len(q[class]) && q[class][index].attempts.hasPriority() {
-			index++
-		}
+		index := sort.Search(len(q[class]), func(i int) bool { return !q[class][i].attempts.hasPriority() })
 		q[class] = slices.Insert(q[class], index, added...)
 	}
 }
@@ -74,6 +75,27 @@ func (q *sendQueues) removeFirst(class requestClass, count int) {
 	} else {
 		q[class] = slices.Delete(queue, 0, count)
 	}
+}
+
+// takeSelected moves the operations of class that isSelected selects to selected.
+func (q *sendQueues) takeSelected(selected []*Operation, class requestClass, isSelected func(*Operation) bool) []*Operation {
+	queue := q[class]
+	kept := queue[:0]
+	for index, operation := range queue {
+		if ahead := index + prefetchDistance; ahead < len(queue) {
+			prefetch.LoadValue(queue[ahead])
+		}
+		if isSelected(operation) {
+			selected = append(selected, operation)
+		} else if len(kept) == index {
+			kept = queue[:index+1] // A store would cost a write barrier.
+		} else {
+			kept = append(kept, operation)
+		}
+	}
+	clear(queue[len(kept):])
+	q[class] = kept
+	return selected
 }
 
 // listSendable returns the queues whose windows are not full, and their total length. It requires the mutex.

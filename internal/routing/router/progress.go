@@ -1,0 +1,118 @@
+package router
+
+import (
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+)
+
+// A slow link refuses nothing, so only the answers show how fast a queue moves (journal/bugs/slow-link-loses-outcomes.md).
+const (
+	// A class has between minWriteLimit and maxWriteLimit writes in flight. The second is more than maxInFlightWeight admits.
+	minWriteLimit, maxWriteLimit = 1 << 12, 1 << 15
+	// Each write that is answered within slowTicks raises that limit by one, and each that takes excessiveLatencyTicks lowers it.
+	excessiveLatencyTicks = int(3 * time.Second / tickInterval)
+	// backlogTicks is how long a queue has not been empty when it counts as a backlog.
+	backlogTicks = 2
+	// maxLatencyMargin bounds the half that is added to a latency, which may still be rising.
+	maxLatencyMargin = 2 * time.Second
+)
+
+// classProgress measures the answers to one requestClass of a connection. The connection's mutex guards it.
+type classProgress struct {
+	// writeLimitOffset is the limit of writes in flight minus minWriteLimit.
+	writeLimitOffset int
+	// emptyTick is when the queue was last empty.
+	emptyTick int
+	// latencyTicks has the lowest latency of the last two intervals of rateTicks with an answer.
+	// Neither one stall nor the requests that wait for a single range or the bucket raise both.
+	latencyTicks    [2]int
+	intervalEndTick int
+	answerTime      time.Time
+}
+
+// recordAnswer takes an attempt with a result.
+func (p *classProgress) recordAnswer(answered *slot, tick int, now time.Time) {
+	latencyTicks := tick - answered.sentTick
+	if p.answerTime = now; tick >= p.intervalEndTick {
+		p.latencyTicks, p.intervalEndTick = [2]int{latencyTicks, p.latencyTicks[0]}, tick+rateTicks
+	}
+	p.latencyTicks[0] = min(p.latencyTicks[0], latencyTicks)
+	if answered.isWrite && latencyTicks < slowTicks {
+		p.writeLimitOffset = min(p.writeLimitOffset+1, maxWriteLimit-minWriteLimit)
+	} else if answered.isWrite && latencyTicks >= excessiveLatencyTicks {
+		p.writeLimitOffset = max(p.writeLimitOffset-1, 0)
+	}
+}
+
+// estimateAnswerTime returns how long before its deadline a request must be sent.
+func (p *classProgress) estimateAnswerTime() time.Duration {
+	latency := time.Duration(min(p.latencyTicks[0], p.latencyTicks[1])) * tickInterval
+	return latency + min(latency/2, maxLatencyMargin)
+}
+
+// renewDeadline applies Operation.RenewedTimeout to a queued operation. It requires the mutex.
+func (c *connection) renewDeadline(operation *Operation) {
+	if class := operation.getClass(); operation.RenewedTimeout != 0 && !operation.attempts.hasPriority() && !c.throttles[class].isActive() {
+		if deadline := c.progress[class].answerTime.Add(operation.RenewedTimeout); deadline.After(operation.Deadline) {
+			operation.Deadline = deadline
+		}
+	}
+}
+
+// removeLateOperations keeps the requests of a backlog that would end without an answer out of the next frame.
+// A queue that outlasts the timeout would otherwise send only those. It requires the mutex.
+func (c *connection) removeLateOperations(now time.Time) {
+	for class := firstDataClass; class < classCount; class++ {
+		queue, progress := c.queued[class], &c.progress[class]
+		if len(queue) == 0 || c.tick-progress.emptyTick < backlogTicks || c.getFreeWeight(class) <= 0 {
+			continue
+		}
+		answerTime, keptCount, index := now.Add(progress.estimateAnswerTime()), 0, 0
+		for ; index < len(queue) && keptCount < maxSentRequestCount; index++ {
+			if index%prefetchCount == 0 {
+				prefetchOperations(queue[index:min(index+prefetchCount, len(queue))])
+			}
+			operation := queue[index]
+			if c.renewDeadline(operation); operation.Deadline.IsZero() || operation.attempts.isAmbiguous || operation.Deadline.After(answerTime) {
+				queue[keptCount] = operation
+				keptCount++
+			} else {
+				c.late = append(c.late, operation)
+			}
+		}
+		if keptCount < index {
+			copy(queue[index-keptCount:], queue[:keptCount])
+			c.queued.removeFirst(class, index-keptCount)
+		}
+	}
+}
+
+// tickProgress lifts the write limit of a class without recent answers, whose writes may all wait for one range or the bucket.
+// It requires the mutex.
+func (c *connection) tickProgress() {
+	c.markEmptyQueues()
+	for class := firstDataClass; class < classCount; class++ {
+		p := &c.progress[class]
+		if c.tick >= max(p.intervalEndTick, p.emptyTick)+backlogTicks && c.isAtWriteLimit(class) {
+			p.writeLimitOffset = maxWriteLimit - minWriteLimit
+			c.sendable.Notify()
+		}
+	}
+}
+
+// isAtWriteLimit requires the mutex.
+func (c *connection) isAtWriteLimit(class requestClass) bool {
+	return c.inFlight.writeCounts[class] >= minWriteLimit+c.progress[class].writeLimitOffset
+}
+
+// markEmptyQueues requires the mutex.
+func (c *connection) markEmptyQueues() {
+	for class := firstDataClass; class < classCount; class++ {
+		if len(c.queued[class]) == 0 {
+			c.progress[class].emptyTick = c.tick
+		}
+	}
+}
+
+var lateResponse = kv.Response{Status: kv.StatusRetry, Message: "not sent, since earlier requests leave no time for an answer before the deadline"}

@@ -1,0 +1,73 @@
+package router
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+)
+
+func TestSlowLinkLosesNoOutcome(t *testing.T) {
+	if unknownCount, _ := runBurst(t, 15_000, kv.ConditionNone, nil); unknownCount > 0 {
+		t.Errorf("%d puts ended as unknown, expected 0", unknownCount)
+	}
+}
+
+func TestRenewedTimeoutLastsWhileTheQueueMoves(t *testing.T) {
+	const putCount, timeout = 40_000, 10 * time.Second
+	for _, servedCount := range []int{putCount, putCount / 2} {
+		runSimulated(t, func(f *simulatedFixture) {
+			f.requireStatus(newGet("k"), kv.StatusNotFound)
+			idleTime, attemptCount, results := f.Now(), 0, putResults{pendingCount: putCount, statusCounts: map[kv.Status]int{}}
+			f.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+				if attemptCount++; attemptCount <= servedCount {
+					delay := max(0, idleTime.Sub(f.Now())) + time.Millisecond
+					idleTime = f.Now().Add(delay)
+					f.runAfter(delay, func() { call.Complete(serve()) })
+				}
+			})
+			completer := CompleterFunc(func(operation *Operation) {
+				results.pendingCount--
+				results.statusCounts[operation.Response.Status]++
+			})
+			for index := range putCount {
+				f.router.Submit(&Operation{Request: newPut(fmt.Sprint(index), "v"), Deadline: f.Now().Add(timeout), RenewedTimeout: timeout, Completer: completer})
+			}
+			f.waitForResults(&results)
+			if delay := f.Now().Sub(idleTime); results.statusCounts[kv.StatusOK] != servedCount || delay > timeout+time.Second {
+				t.Errorf("results %v, the last %s after the last answer; expected %d successes and at most %s", results.statusCounts, delay, servedCount, timeout)
+			}
+		})
+	}
+}
+
+func TestUnansweredWritesOfOneRangeBlockNoOtherRange(t *testing.T) {
+	runSimulated(t, func(f *simulatedFixture) {
+		f.SplitRange("m", 1)
+		f.requireStatus(newGet("z"), kv.StatusNotFound)
+		f.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+			if call.Key[0] == 'z' {
+				call.Complete(serve())
+			}
+		})
+		f.startPuts(new(putResults), "a", 3*minWriteLimit, time.Minute)
+		if duration := f.requireStatus(newPut("z", "v"), kv.StatusOK); duration > 500*time.Millisecond {
+			t.Errorf("the put took %s, expected at most 500 ms", duration)
+		}
+	})
+}
+
+func TestQueuedWritesAreSentAfterOneStall(t *testing.T) {
+	const putCount = 60_000
+	runSimulated(t, func(f *simulatedFixture) {
+		f.requireStatus(newGet("k"), kv.StatusNotFound)
+		endTime, results := f.Now().Add(3500*time.Millisecond), putResults{}
+		f.delayAttempts(func(keyspace.NodeID) time.Duration { return max(endTime.Sub(f.Now()), 10*time.Millisecond) })
+		f.startPuts(&results, "k", putCount, 5*time.Second)
+		if f.waitForResults(&results); results.statusCounts[kv.StatusOK] != putCount {
+			t.Errorf("results %v, expected only successes", results.statusCounts)
+		}
+	})
+}
