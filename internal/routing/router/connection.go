@@ -216,6 +216,12 @@ func (c *connection) enqueueOperation(operation *Operation, now time.Time) bool 
 // drainIntake requires the mutex. It also makes the intake follow the state.
 func (c *connection) drainIntake() {
 	added := c.intake.exchangeBuffer(c.spareIntake, c.state == stateReady)
+	if len(added) > 0 && c.isThrottled() {
+		now := c.router.scheduler.Now()
+		for _, operation := range added {
+			operation.setAnswerTime(now)
+		}
+	}
 	var prioritized sendQueues
 	for chunk := range slices.Chunk(added, prefetchCount) {
 		prefetchOperations(chunk)

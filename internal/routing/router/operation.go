@@ -47,6 +47,8 @@ type attemptState struct {
 	hasAcceptedStamp bool
 	// mayWaitForBucket puts a conditional write in classColdConditional.
 	mayWaitForBucket bool
+	// hasPrediction is set once a throttle has predicted the send time.
+	hasPrediction    bool
 	redirectCount    uint8 // retries since the last backoff
 	stallCount       uint8
 	ambiguousCount   uint32        // attempts that have set isAmbiguous

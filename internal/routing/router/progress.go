@@ -29,11 +29,16 @@ type classProgress struct {
 	latencyTicks    [2]int
 	intervalEndTick int
 	answerTime      time.Time
+	// baseLatencyTicks is the lowest latency of all, which stands for the round trip.
+	baseLatencyTicks int
 }
 
 // recordAnswer takes an attempt with a result.
 func (p *classProgress) recordAnswer(answered *slot, tick int, now time.Time) {
 	latencyTicks := tick - answered.sentTick
+	if p.answerTime.IsZero() || latencyTicks < p.baseLatencyTicks {
+		p.baseLatencyTicks = latencyTicks
+	}
 	if p.answerTime = now; tick >= p.intervalEndTick {
 		p.latencyTicks, p.intervalEndTick = [2]int{latencyTicks, p.latencyTicks[0]}, tick+rateTicks
 	}
@@ -68,13 +73,17 @@ func (c *connection) removeLateOperations(now time.Time) {
 		if len(queue) == 0 || c.tick-progress.emptyTick < backlogTicks || c.getFreeWeight(class) <= 0 {
 			continue
 		}
-		answerTime, keptCount, index := now.Add(progress.estimateAnswerTime()), 0, 0
+		answerTime, keptCount, index := progress.estimateAnswerTime(), 0, 0
 		for ; index < len(queue) && keptCount < maxSentRequestCount; index++ {
 			if index%prefetchCount == 0 {
 				prefetchOperations(queue[index:min(index+prefetchCount, len(queue))])
 			}
 			operation := queue[index]
-			if c.renewDeadline(operation); operation.Deadline.IsZero() || operation.attempts.isAmbiguous || operation.Deadline.After(answerTime) {
+			neededTime := answerTime
+			if c.renewDeadline(operation); c.throttles[class].isActive() {
+				neededTime = max(answerTime, operation.attempts.answerTime)
+			}
+			if operation.Deadline.IsZero() || operation.attempts.isAmbiguous || operation.Deadline.Sub(now) > neededTime {
 				queue[keptCount] = operation
 				keptCount++
 			} else {

@@ -11,12 +11,16 @@ import (
 const (
 	// minThrottledWeight admits about 16 small requests.
 	minThrottledWeight = 8 << 10
+	// probeWeight admits about one.
+	probeWeight = minThrottledWeight / 16
 	// windowGrowthDivisor makes the window grow by that fraction in each round trip, which is also the share of attempts that are refused.
 	windowGrowthDivisor = 8
 	// overloadTicks is how long a node counts as overloaded after a refusal. It is not declared stalled meanwhile,
 	// since abandoning its attempts would leave them in doubt and double its load. Rerouting still finds a new leader.
 	overloadTicks = int(3 * time.Second / tickInterval)
-	// reopeningTicks after the last refusal, the window also grows with time.
+	// targetDelayTicks leaves the writes in flight enough time even if the node loses most of its CPU time.
+	targetDelayTicks = int(750 * time.Millisecond / tickInterval)
+	// reopeningTicks after the last refusal or slow answer, fast answers double the window in each round trip.
 	reopeningTicks = int(time.Second / tickInterval)
 	// maxAnswerTime is the part of its timeout that a request needs at an overloaded node, if that is less than half.
 	maxAnswerTime = 5 * time.Second
@@ -33,7 +37,10 @@ const (
 type throttle struct {
 	// windowWeight is zero while the throttle is inactive.
 	windowWeight int64
-	refusalTick  int
+	// congestionTick is that of the last refusal or slow answer.
+	refusalTick, congestionTick int
+	// baseLatencyTicks is the part of the latency that the window does not cause.
+	baseLatencyTicks int
 	// meanAnswerCount is the mean of answerCount over recent intervals of rateTicks.
 	answerCount, sampleCount int
 	meanAnswerCount          float64
@@ -60,16 +67,35 @@ func (c *connection) getFreeWeight(class requestClass) int64 {
 func (c *connection) adjustWindow(answered *slot, response *kv.Response) {
 	switch t := &c.throttles[answered.class]; {
 	case response.IsOverloaded():
-		t.windowWeight, t.refusalTick = max(c.inFlight.weights[answered.class], minThrottledWeight), c.tick
+		t.windowWeight = max(min(c.inFlight.weights[answered.class], cmp.Or(t.windowWeight, maxInFlightWeight)), minThrottledWeight)
+		t.refusalTick, t.congestionTick, t.baseLatencyTicks = c.tick, c.tick, c.progress[answered.class].baseLatencyTicks
 		c.graceEndTick = max(c.graceEndTick, c.tick+overloadTicks)
 	case t.isActive() && response.Status != kv.StatusRetry:
 		t.answerCount++
+		t.followLatency(answered, c.tick)
+	}
+}
+
+// followLatency keeps the node's delay of writes near targetDelayTicks. Reads may wait for the bucket, so they never shrink the window.
+func (t *throttle) followLatency(answered *slot, tick int) {
+	latencyTicks := tick - answered.sentTick
+	switch delayTicks := latencyTicks - t.baseLatencyTicks; {
+	case delayTicks <= targetDelayTicks/2 && tick-t.congestionTick >= reopeningTicks:
 		t.growWindow(answered.weight)
+	case delayTicks <= targetDelayTicks || !answered.isWrite:
+		t.growWindow(answered.weight / windowGrowthDivisor)
+	case t.windowWeight == minThrottledWeight && answered.sentTick > t.congestionTick:
+		// The smallest window does not cause this latency. A slow disk may.
+		t.baseLatencyTicks = latencyTicks
+	case t.windowWeight > minThrottledWeight:
+		// One round trip of such answers leaves the window that would have met the target.
+		t.windowWeight = max(t.windowWeight-answered.weight*int64(delayTicks-targetDelayTicks)/int64(latencyTicks), minThrottledWeight)
+		t.congestionTick = tick
 	}
 }
 
 func (t *throttle) growWindow(weight int64) {
-	t.windowWeight = min(t.windowWeight+weight/windowGrowthDivisor, maxInFlightWeight)
+	t.windowWeight = min(t.windowWeight+weight, maxInFlightWeight)
 }
 
 // tickThrottle returns the queued operations of class that an overloaded node cannot answer before their deadlines. It requires the mutex.
@@ -80,9 +106,14 @@ func (c *connection) tickThrottle(class requestClass, now time.Time) []*Operatio
 		return nil
 	}
 	quietTicks := c.tick - t.refusalTick
-	if quietTicks >= reopeningTicks {
-		t.growWindow(t.windowWeight)
-		c.sendable.Notify()
+	if c.tick-t.congestionTick >= reopeningTicks {
+		if c.getFreeWeight(class) > 0 {
+			t.growWindow(t.windowWeight / windowGrowthDivisor)
+		} else {
+			// The requests in flight may all wait for one range or the bucket. The answer to another one reopens the window.
+			t.growWindow(probeWeight)
+			c.sendable.Notify()
+		}
 	}
 	if quietTicks >= overloadTicks && t.windowWeight == maxInFlightWeight && len(c.queued[class]) < minBacklogCount {
 		*t = throttle{}
@@ -121,23 +152,38 @@ func (o *Operation) canMeetDeadline(now, sendTime time.Time) bool {
 	if o.Deadline.IsZero() || o.attempts.isAmbiguous {
 		return true
 	}
-	if o.attempts.answerTime != 0 {
-		return o.Deadline.Sub(now) >= o.attempts.answerTime && sendTime.Before(o.Deadline)
-	}
 	timeout := o.Deadline.Sub(now)
-	o.attempts.answerTime = min(timeout/2, maxAnswerTime)
+	if o.setAnswerTime(now); o.attempts.hasPrediction {
+		return timeout >= o.attempts.answerTime && sendTime.Before(o.Deadline)
+	}
+	o.attempts.hasPrediction = true
 	margin := min((timeout-o.attempts.answerTime)/2, maxPredictionMargin)
 	return o.Deadline.Sub(sendTime) >= o.attempts.answerTime+margin
+}
+
+// setAnswerTime follows the first contact with an overloaded node.
+func (o *Operation) setAnswerTime(now time.Time) {
+	if o.attempts.answerTime == 0 && !o.Deadline.IsZero() {
+		o.attempts.answerTime = min(max(o.Deadline.Sub(now)/2, 1), maxAnswerTime)
+	}
 }
 
 // canRetryAfterShedding applies the rule of takeExcess to a retry, which bypasses the queue and so may never be seen by it.
 func (o *Operation) canRetryAfterShedding(now time.Time) bool { return o.canMeetDeadline(now, now) }
 
 // refuseOperations completes operations that are not in doubt.
-func refuseOperations(operations []*Operation, response *kv.Response) {
-	for _, operation := range operations {
-		operation.Response = *response
-		operation.complete()
+// Many take another task, since their Completers would delay the ticks that find the next ones.
+func (r *Router) refuseOperations(operations []*Operation, response *kv.Response) {
+	refuse := func() {
+		for _, operation := range operations {
+			operation.Response = *response
+			operation.complete()
+		}
+	}
+	if len(operations) >= minParallelCount && r.options.Local == nil {
+		r.scheduler.Go(refuse)
+	} else {
+		refuse()
 	}
 }
 

@@ -97,3 +97,23 @@ func TestConditionalWritesAreThrottled(t *testing.T) {
 		t.Errorf("%d unknown outcomes and %d refusals, expected 0 and at most %d", unknownCount, refusalCount, 2*putCount)
 	}
 }
+
+func TestThrottleReopensAlthoughSlowDiskKeepsLatencyHigh(t *testing.T) {
+	const putCount, syncTime = 50_000, 800 * time.Millisecond
+	runSimulated(t, func(f *simulatedFixture) {
+		f.requireStatus(newGet("k"), kv.StatusNotFound)
+		isRefused, results := true, putResults{}
+		f.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+			if isRefused {
+				isRefused = false
+				call.Complete(kv.OverloadedResponse)
+			} else {
+				f.runAfter(syncTime, func() { call.Complete(serve()) })
+			}
+		})
+		f.startPuts(&results, "k", putCount, time.Hour)
+		if f.waitForResults(&results); results.statusCounts[kv.StatusOK] != putCount || results.maxLatency > 25*time.Second {
+			t.Errorf("%+v, expected success within 25 s", results)
+		}
+	})
+}

@@ -68,8 +68,8 @@ func (c *connection) checkTimeouts(now time.Time, isTick, hasCancellations bool)
 	}
 	hasTimedOut := isSilent && c.tick >= c.handshakeDeadlineTick
 	c.mutex.Unlock()
-	refuseOperations(excess, &kv.OverloadedResponse)
-	refuseOperations(late, &lateResponse)
+	c.router.refuseOperations(excess, &kv.OverloadedResponse)
+	c.router.refuseOperations(late, &lateResponse)
 	if hasTimedOut {
 		c.closeWithError(errStalled)
 	}

@@ -113,18 +113,18 @@ func TestOverloadIsRefusedWithoutElections(t *testing.T) {
 	})
 }
 
-// Leaders admit, and routers predict their queues, by the throughput of the last seconds.
-func TestKnownIssueCPULossInOverloadLosesOutcomes(t *testing.T) {
+// A write that is in flight at the loss has at least 5 s left, which only the largest loss can exceed.
+func TestCPULossInOverloadKeepsOutcomes(t *testing.T) {
 	testcheck.SkipUnlessLong(t)
 	t.Parallel()
-	testcheck.ExpectTriggeredFailure(t, "writes end as unknown", func(losesCPU bool) (hasFailed bool) {
+	const rate, duration = 8000, 20 * time.Second
+	for slowdown, maxUnknownCount := range map[int]int{2: 0, 3: 0, 4: rate * int(duration/time.Second) / 100} {
 		nodetest.Run(t, nodetest.Options{Settings: []string{"auto_split=false"}}, func(c *nodetest.Cluster) {
 			routers := prepareLimitedCluster(c)
-			if losesCPU {
-				c.GoAfter(5*time.Second, func() { c.LimitCPU(4 * cpuTimePerByte) })
+			c.GoAfter(5*time.Second, func() { c.LimitCPU(time.Duration(slowdown) * cpuTimePerByte) })
+			if result := offerPuts(c, routers, rate, duration); result.statusCounts[kv.StatusUnknown] > maxUnknownCount {
+				t.Errorf("1/%d of the CPU time gives %v, expected at most %d unknown outcomes", slowdown, result.statusCounts, maxUnknownCount)
 			}
-			hasFailed = offerPuts(c, routers, 8000, 20*time.Second).statusCounts[kv.StatusUnknown] > 0
 		})
-		return hasFailed
-	})
+	}
 }
