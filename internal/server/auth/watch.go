@@ -19,6 +19,9 @@ func (c *Caller) Authorize(request *kv.Request) error {
 	return principal.Authorize(request)
 }
 
+// GetRightsVersion changes whenever any user's rights do.
+func (c *Caller) GetRightsVersion() uint64 { return uint64(c.authenticator.getIndex().version) }
+
 // WatchRights returns a context that ends once checkRights fails, with that error as its cause. The caller calls stop.
 func WatchRights(ctx context.Context, checkRights func() error) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)

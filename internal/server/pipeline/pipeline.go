@@ -49,8 +49,10 @@ type Options struct {
 	GetStopDeadline func() time.Time
 	// IsAbandoned, if set, reports whether the caller has stopped waiting. Authorize then refuses its steps.
 	IsAbandoned func() bool
-	// Authorize is called concurrently, for as long as a step lasts.
-	Authorize func(request *kv.Request) error
+	// Authorize is called concurrently, for as long as a step lasts. A request that it has allowed may be denied later only
+	// together with all other reads or all other writes, or after the result of GetRightsVersion has changed.
+	Authorize        func(request *kv.Request) error
+	GetRightsVersion func() uint64
 	// Deliver gets the steps of each command in order. Flush is called when the next command is slow.
 	Deliver func(steps []*Step)
 	Flush   func()

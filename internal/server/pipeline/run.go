@@ -30,7 +30,7 @@ type runState struct {
 	headIndex, startedCount int
 	writeCount              int // in the window
 	lanes                   [laneCount]lane
-	tickCount               int
+	tickState
 	// pinQueue has the steps whose values were reserved because they could not be pinned. pinnedSize is the sum over all commands.
 	pinQueue   []*Step
 	pinnedSize int
@@ -50,6 +50,7 @@ func (p *Pipeline) Run(ctx context.Context) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.runState = runState{isRunning: true}
+	p.updateRightsVersion()
 	if p.options.skipsLaterLanes {
 		p.endLaterLanes()
 	}
@@ -205,7 +206,7 @@ func (p *Pipeline) startSteps(ctx context.Context, deadline time.Time, isStoppin
 
 func (p *Pipeline) submitStep(s *Step, deadline time.Time) {
 	s.state, s.Deadline, s.startTick = stateInFlight, deadline, p.tickCount
-	p.startedCount = max(p.startedCount, s.command.index+1)
+	p.startedCount, p.sampledSteps[getSampleIndex(s)] = max(p.startedCount, s.command.index+1), s
 	p.submitted = append(p.submitted, &s.Operation)
 }
 
@@ -231,42 +232,6 @@ func (p *Pipeline) leaveWriteWindow(s *Step) {
 		p.writeCount--
 	}
 	s.isInWindow = false
-}
-
-// runTick has its own goroutine, since Run may be blocked by the caller's connection.
-func (p *Pipeline) runTick() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if !p.isRunning {
-		return
-	}
-	p.tickCount++
-	p.yieldKeyMemory()
-	p.isHeadSlow, p.needsFlush = false, true
-	mustEndSlowSteps := p.isRereadDue() && p.isDelayingReads()
-	if mustEndSlowSteps {
-		p.endLaterLanes()
-	} else if p.isRereadDue() && !p.hasRetriedQueue {
-		p.retryQueuedReads()
-	}
-	for _, s := range p.steps {
-		if s.state != stateInFlight {
-			continue
-		}
-		age := p.tickCount - s.startTick
-		if age >= slowTickCount {
-			p.leaveWriteWindow(s)
-		}
-		mustEnd := mustEndSlowSteps && age >= slowTickCount || p.lanes[s.lane].isEnded
-		if mustEnd && !s.hasResult || p.isRestarting {
-			p.options.Router.Cancel(&s.Operation)
-		} else if p.findDenial(s) != nil {
-			p.options.Router.InterruptOperation(&s.Operation)
-		}
-		p.isHeadSlow = p.isHeadSlow || age >= yieldTickCount && !s.hasResult && s.command.index == p.headIndex
-	}
-	p.notifyRun()
-	p.timer.Reset(tickInterval)
 }
 
 func (p *Pipeline) deliverCommand(c *command) {

@@ -44,6 +44,7 @@ func newBatch(clusterRouter *router.Router, account *responsebudget.Account, tim
 
 // setCaller makes every operation depend on the caller's rights.
 func (b *batch) setCaller(caller *auth.Caller) {
+	b.GetRightsVersion = caller.GetRightsVersion
 	b.Authorize = func(request *kv.Request) error {
 		if err := caller.Authorize(request); err != nil || b.checkConnection == nil {
 			return err
