@@ -27,14 +27,16 @@ func (d *Deduplicator) TakeSnapshot() *RecordSnapshot {
 		return nil
 	}
 	d.snapshot = &RecordSnapshot{
-		records:     Deduplicator{horizon: d.horizon, open: slices.Clone(d.open), closed: slices.Clone(d.closed)},
+		records:     Deduplicator{horizon: d.horizon, open: cloneChunk(d.open), closed: slices.Clone(d.closed)},
 		sharedStamp: d.closed[sharedCount-1][0].getStamp(),
 	}
 	for index := sharedCount; index < len(d.closed); index++ {
-		d.snapshot.records.closed[index] = slices.Clone(d.closed[index])
+		d.snapshot.records.closed[index] = cloneChunk(d.closed[index])
 	}
 	return d.snapshot
 }
+
+func cloneChunk(chunk []record) []record { return append(chunkPool.Take(chunkLength), chunk...) }
 
 // isShared reports whether a snapshot may read chunk, which is not empty.
 func (d *Deduplicator) isShared(chunk []record) bool {
@@ -44,6 +46,10 @@ func (d *Deduplicator) isShared(chunk []record) bool {
 // Encode returns what AppendEncoded would have, in memory from bytepool. It may be called once, and calls yield between chunks.
 func (s *RecordSnapshot) Encode(yield func()) []byte {
 	encoded := s.records.appendEncoded(bytepool.Take(s.records.EstimateEncodedSize()), yield)
+	for _, chunk := range s.records.closed[len(s.records.closed)-copiedChunkCount:] {
+		chunkPool.Recycle(chunk)
+	}
+	chunkPool.Recycle(s.records.open)
 	s.records = Deduplicator{}
 	s.isEncoded.Store(true)
 	return encoded
