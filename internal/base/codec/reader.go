@@ -119,6 +119,25 @@ func (r *Reader) ReadFixed(length uint64) []byte {
 // ReadBytes reads what AppendBytes wrote.
 func (r *Reader) ReadBytes() []byte { return r.ReadFixed(r.ReadUvarint()) }
 
+// GetOffset returns the number of bytes that were read.
+func (r *Reader) GetOffset() int { return r.offset }
+
+// LocateBytes is ReadBytes for data of less than 4 GiB, but returns the offsets of the value.
+func (r *Reader) LocateBytes() (start, end uint32) {
+	if data, offset := r.data, r.offset; offset+1 < len(data) {
+		length, valueOffset := int(data[offset]), offset+1
+		if length >= 0x80 {
+			length, valueOffset = length&0x7f|int(data[valueOffset])<<7, valueOffset+1
+		}
+		if length < 1<<14 && valueOffset+length <= len(data) {
+			r.offset = valueOffset + length
+			return uint32(valueOffset), uint32(r.offset)
+		}
+	}
+	length := len(r.ReadBytes())
+	return uint32(r.offset - length), uint32(r.offset)
+}
+
 // ReadBytesPair is two calls of ReadBytes, but faster for a short field and one of up to 16 KiB, such as a key and its value.
 func (r *Reader) ReadBytesPair() (first, second []byte) {
 	data := r.GetRemaining()

@@ -27,12 +27,15 @@ func TestLongVarintsMatchTheStandardLibrary(t *testing.T) {
 func FuzzPairsMatchSingleReads(f *testing.F) {
 	for _, length := range []int{0, 127, 128, 1<<14 - 1, 1 << 14} {
 		f.Add(AppendBytes(AppendBytes(nil, "key"), make([]byte, length)))
+		f.Add(AppendBytes([]byte{0, 0}, make([]byte, length)))
 		f.Add(AppendBytes(AppendBytes(nil, make([]byte, length)), "value")[:length+3])
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		actual, expected := NewReader(data), NewReader(data)
 		first, second := actual.ReadBytesPair()
 		isEqual := bytes.Equal(first, expected.ReadBytes()) && bytes.Equal(second, expected.ReadBytes())
+		start, end := actual.LocateBytes()
+		isEqual = isEqual && bytes.Equal(data[start:end], expected.ReadBytes())
 		unsigned, signed := actual.ReadUvarintAndVarint()
 		isEqual = isEqual && unsigned == expected.ReadUvarint() && signed == expected.ReadVarint()
 		if !isEqual || actual.offset != expected.offset || actual.hasFailed != expected.hasFailed {

@@ -16,6 +16,11 @@ func NewInterval[First, Last any](first *First, last *Last) Interval {
 	return Interval{unsafe.Pointer(first), unsafe.Pointer(last), unsafe.Sizeof(*last)}
 }
 
+// LoadInterval loads the fields of interval.
+func LoadInterval(interval Interval) {
+	loadBytes(interval.first, uintptr(interval.last)+interval.lastSize-uintptr(interval.first))
+}
+
 // LineSet has a bit for each of the first 64 cache lines of a struct.
 type LineSet uint64
 

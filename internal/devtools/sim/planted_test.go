@@ -50,8 +50,8 @@ var plantedBugs = []struct {
 		{"replication/multiraft/stream_send.go", "!frame.accepted[followerIndex].Contains(index)", "!frame.hasAnswered[followerIndex]"},
 	}},
 	{"credit a frame to the members after a membership change", []sourceEdit{
-		{"replication/consensus/stream.go", "if p := c.findProgress(a.Followers[followerIndex]); p != nil {",
-			"if last := &c.leadership.progress[len(c.members)-1]; last.match == 0 { c.handleAcknowledgement(last, a.PreviousIndex+1) }; if p := c.findProgress(a.Followers[followerIndex]); p != nil {"},
+		{"replication/consensus/stream.go", "if p := c.findProgress(from); p != nil {",
+			"if last := &c.leadership.progress[len(c.members)-1]; last.match == 0 { c.handleAcknowledgement(last, entry.Index) }; if p := c.findProgress(from); p != nil {"},
 	}},
 	{"acknowledge a frame without its entry during a split", []sourceEdit{
 		{"replication/replica/stream.go", "if !r.isSteady(a) ||", "if r.boundaryChange != nil && r.isSteady(a) { return r.group.GetStatus().Vote, true }; if !r.isSteady(a) ||"},
@@ -65,6 +65,27 @@ var plantedBugs = []struct {
 	}},
 	{"give a batch's puts one ID", []sourceEdit{
 		{"base/kv/wire_compact.go", "c.nextID.Sequence++", ""},
+	}},
+	{"stage writes in a captured memtable", []sourceEdit{
+		{"replication/replica/checkpoint.go", "r.closeStage()", ""},
+	}},
+	{"stage a write outside the span", []sourceEdit{
+		{"replication/replica/staged_log.go", "!r.scope.Span.Contains(batch.GetKey(write))", "false"},
+	}},
+	{"publish a repeated staged write", []sourceEdit{
+		{"replication/replica/staged_log.go", "write.stamp, write.id) {", "write.stamp, write.id) && false {"},
+	}},
+	{"restore a staged delete as a put", []sourceEdit{
+		{"replication/replica/staged_log.go", "if record.IsTombstone {", "if false {"},
+	}},
+	{"propose streamed puts without their data", []sourceEdit{
+		{"replication/replica/stream.go", "r.writes.batch = batch.AppendEncoded(r.pool.Take(batch.Size))", "r.writes.batch = rangestate.BeginWriteBatch(nil, batch.Horizon)"},
+	}},
+	{"credit a late response to a later entry", []sourceEdit{
+		{"replication/replica/late_response.go", "r.late.position.Index == a.PreviousIndex+1", "r.late.position.Index >= a.PreviousIndex+1"},
+	}},
+	{"defer a refused append as an acknowledgement", []sourceEdit{
+		{"replication/multiraft/stream_send.go", "f.accepted[followerIndex].Contains(index)", "f.hasAnswered[followerIndex] && len(f.accepted[followerIndex]) == 0"},
 	}},
 	{"reuse frame IDs after a restart", []sourceEdit{
 		{"replication/multiraft/worker.go", "stream.FrameID(m.Scheduler.Random().Uint64())", "stream.FrameID(index)<<32 + stream.FrameID(m.NodeID)<<40"},

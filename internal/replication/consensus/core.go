@@ -29,9 +29,7 @@ type Core struct {
 	messages []Message
 	// replacedLog is the log as of the last output, while a conflict has replaced part of it since.
 	replacedLog []Entry
-	// leadership is set in RoleLeader.
-	leadership *leadership
-	log        entryLog
+	log         entryLog
 
 	// election is set in RoleCandidate.
 	election *election
@@ -44,6 +42,8 @@ type Core struct {
 	// hasMarkedCommit is set once the commit index has risen without the term of the leader that committed it.
 	hasMarkedCommit bool
 
+	// leadership is set in RoleLeader.
+	leadership       *leadership
 	lastSyncToken    uint64
 	members          []keyspace.Replica
 	inlineMembers    [5]keyspace.Replica

@@ -2,14 +2,19 @@ package consensus
 
 import "github.com/curlew-grid/tierkv/internal/base/prefetch"
 
-// ListFollowerFields returns the memory that a follower's append uses, without the entries.
+// ListFollowerFields returns the memory that a follower's staged append uses.
 func (c *Core) ListFollowerFields() []prefetch.Interval {
-	return []prefetch.Interval{prefetch.NewInterval(&c.state, &c.log.pool)}
+	return []prefetch.Interval{prefetch.NewInterval(&c.state, &c.log.stagedCount)}
+}
+
+// ListMessageFields returns the memory that a follower's other events use, without the entries.
+func (c *Core) ListMessageFields() []prefetch.Interval {
+	return []prefetch.Interval{prefetch.NewInterval(&c.state, &c.log.pool), prefetch.NewInterval(&c.members, &c.inlineMembers[2])}
 }
 
 // ListLeaderFields returns the memory that a leader's events use, without the entries.
 func (c *Core) ListLeaderFields() []prefetch.Interval {
-	return append(c.ListFollowerFields(), prefetch.NewInterval(&c.lastSyncToken, &c.inlineLeadership))
+	return append(c.ListFollowerFields(), prefetch.NewInterval(&c.leadership, &c.inlineLeadership))
 }
 
 var progressLines = func() prefetch.LineSet {
@@ -20,14 +25,15 @@ var progressLines = func() prefetch.LineSet {
 // PrefetchProgress starts loading what a leader needs to decide on a commit.
 func (c *Core) PrefetchProgress() { prefetch.LoadLines(c, progressLines) }
 
-// PrefetchQueues starts loading the end of the log and the pending reads.
+// PrefetchQueues starts loading the end of the log.
 func (c *Core) PrefetchQueues() {
 	buffer := c.log.buffer
 	prefetch.LoadSlice(buffer[max(len(buffer)-1, 0):min(len(buffer)+1, cap(buffer))])
-	if c.leadership != nil {
-		prefetch.LoadSlice(c.leadership.reads)
-	}
+	prefetch.LoadValue(&c.log.pool)
 }
+
+// PrefetchReads starts loading a leader's pending reads.
+func (c *Core) PrefetchReads() { prefetch.LoadSlice(c.inlineLeadership.reads) }
 
 // PrefetchEntries starts loading what PrefetchCommitted reads.
 func (c *Core) PrefetchEntries() { prefetch.LoadSlice(c.log.buffer[c.log.offset:]) }

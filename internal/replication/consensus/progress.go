@@ -48,6 +48,9 @@ func GetWireBytes(entries []Entry) int64 {
 	return sumDataBytes(entries) + int64(len(entries))*entryOverheadBytes
 }
 
+// GetEntryWireBytes is GetWireBytes for one entry with dataSize bytes.
+func GetEntryWireBytes(dataSize int) int64 { return int64(dataSize) + entryOverheadBytes }
+
 func (p *memberProgress) startProbing(nextIndex keyspace.LogIndex, isPaused bool) {
 	p.mode, p.next, p.inflightBytes, p.isPaused = modeProbe, max(nextIndex, p.match+1), 0, isPaused
 }

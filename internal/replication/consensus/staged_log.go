@@ -8,15 +8,14 @@ import "github.com/curlew-grid/tierkv/internal/base/keyspace"
 
 // EntryStage keeps the data of staged entries.
 type EntryStage interface {
-	// TakeEntries passes the data of the newest count entries to add, oldest first, and forgets all entries. The log then owns the data.
-	TakeEntries(count int, add func(data []byte))
+	// TakeEntries passes the data of all staged entries to add, oldest first, and forgets them. The log then owns the data.
+	TakeEntries(add func(data []byte))
 }
 
 // unstageEntries makes the staged entries ordinary ones.
 func (l *entryLog) unstageEntries() {
-	count := l.stagedCount
 	l.stagedCount = 0
-	l.stage.TakeEntries(count, func(data []byte) {
+	l.stage.TakeEntries(func(data []byte) {
 		l.appendEntry(Entry{Index: l.getLastIndex() + 1, Term: l.compacted.Term, Data: data})
 	})
 }
@@ -28,7 +27,7 @@ func (c *Core) UnstageEntries() {
 	}
 }
 
-// CountStaged returns the number of staged entries. Compaction removes the oldest.
+// CountStaged returns the number of staged entries. After CompactLog, the owner forgets the oldest ones beyond that number.
 func (c *Core) CountStaged() int { return c.log.stagedCount }
 
 // CanStageEntry reports whether the next entry of the current term may be a staged one.
@@ -36,10 +35,7 @@ func (c *Core) CanStageEntry() bool {
 	return len(c.log.buffer) == c.log.offset && c.log.packed == nil && c.log.compacted.Term == c.state.Term
 }
 
-// CanProposeStaged is CanStageEntry for a replica whose Propose would succeed.
-func (c *Core) CanProposeStaged() bool { return c.canPropose() && c.CanStageEntry() }
-
-// ProposeStaged is Propose for a staged entry. CanProposeStaged must be true.
+// ProposeStaged is Propose for a staged entry. CanProposeAfter and CanStageEntry must be true.
 func (c *Core) ProposeStaged() Position {
 	c.log.stagedCount++
 	return c.log.getLastPosition()

@@ -17,7 +17,12 @@ type StreamAppend struct {
 }
 
 // FollowerNodes are the nodes of StreamAppend.Followers, in ascending order.
-type FollowerNodes [MaxStreamFollowerCount]keyspace.NodeID
+type FollowerNodes = [MaxStreamFollowerCount]keyspace.NodeID
+
+// AreEqualIDs is *a == *b for arrays that were just written by element. A wider load would wait for all earlier stores.
+func AreEqualIDs[ID comparable](a, b *[MaxStreamFollowerCount]ID) bool {
+	return a[0] == b[0] && a[2] == b[2] && a[1] == b[1] && a[3] == b[3]
+}
 
 // FillMessage overwrites message with the equivalent append for one follower.
 func (a *StreamAppend) FillMessage(message *Message, followerIndex int) {
@@ -40,11 +45,10 @@ func (c *Core) isWrittenUpTo(index keyspace.LogIndex) bool {
 		c.acknowledgedIndex == 0 && len(c.messages) == 0 && c.replacedLog == nil && c.log.hasEntry(index, c.state.Term)
 }
 
-// PrepareStreamAppend reports whether the next Output would write one entry and send only that entry, and then describes it in a and nodes.
-// One of the followers is a voter, so the leader cannot commit alone. The call changes nothing. a.Data is valid until the next call on the Core.
-// The owner supplies that of a staged entry.
-func (c *Core) PrepareStreamAppend(a *StreamAppend, nodes *FollowerNodes) bool {
-	previousIndex := c.log.getLastIndex() - 1
+// PrepareStreamAppend reports whether, in a log that ends with an ordinary entry after previousIndex, the next Output would write and send only that entry.
+// It then describes the entry, which need not be proposed yet, in a and nodes, but leaves a.Data alone.
+// One of the followers is a voter, so the leader cannot commit alone. The call changes nothing.
+func (c *Core) PrepareStreamAppend(previousIndex keyspace.LogIndex, a *StreamAppend, nodes *FollowerNodes) bool {
 	if c.role != RoleLeader || !c.isWrittenUpTo(previousIndex) || c.state.Commit > previousIndex {
 		return false
 	}
@@ -66,21 +70,21 @@ func (c *Core) PrepareStreamAppend(a *StreamAppend, nodes *FollowerNodes) bool {
 		followerCount, hasVoter = followerCount+1, hasVoter || c.members[memberIndex].Role == keyspace.RoleVoter
 	}
 	a.Leader, a.Term, a.PreviousIndex, a.Commit = c.id, c.state.Term, previousIndex, c.state.Commit
-	if c.log.stagedCount > 0 {
-		return hasVoter
-	}
-	entry := &c.log.buffer[len(c.log.buffer)-1]
-	a.Data = entry.Data
-	return hasVoter && !entry.IsMembershipChange
+	return hasVoter
 }
 
-// TakeStreamAppend directly follows a successful PrepareStreamAppend, and removes a from the next Output.
+// CanProposeAfter reports whether Propose would append the entry after index.
+func (c *Core) CanProposeAfter(index keyspace.LogIndex) bool {
+	return c.canPropose() && c.log.getLastIndex() == index
+}
+
+// TakeStreamAppend follows a successful PrepareStreamAppend and the proposal of its entry, which has dataSize bytes. It removes a from the next Output.
 // The owner writes the entry with a.Term, a.Commit and vote, sends it, and passes syncToken to MarkSynced once that write is synced.
-func (c *Core) TakeStreamAppend(a *StreamAppend) (vote keyspace.ReplicaID, syncToken uint64) {
+func (c *Core) TakeStreamAppend(a *StreamAppend, dataSize int) (vote keyspace.ReplicaID, syncToken uint64) {
 	c.writtenIndex, c.written.Commit = a.PreviousIndex+1, a.Commit
 	for i := range c.leadership.progress {
 		if p := &c.leadership.progress[i]; p.id != c.id && p.mode == modeStream {
-			p.recordSent(c.writtenIndex, int64(len(a.Data))+entryOverheadBytes)
+			p.recordSent(c.writtenIndex, GetEntryWireBytes(dataSize))
 		}
 	}
 	return c.state.Vote, c.issueSyncToken()
@@ -88,14 +92,24 @@ func (c *Core) TakeStreamAppend(a *StreamAppend) (vote keyspace.ReplicaID, syncT
 
 // HandleStreamAcknowledgement is Step for the result of FillAcknowledgement, on the leader that took a. It refuses any other, without an effect.
 func (c *Core) HandleStreamAcknowledgement(a *StreamAppend, followerIndex int) (isHandled bool) {
-	if c.role != RoleLeader || c.id != a.Leader || c.state.Term != a.Term || a.PreviousIndex >= c.writtenIndex {
+	return c.id == a.Leader && c.HandleEntryAcknowledgement(a.Followers[followerIndex], Position{Index: a.PreviousIndex + 1, Term: a.Term}, a.Commit)
+}
+
+// HandleEntryAcknowledgement is HandleStreamAcknowledgement for the append of this replica with the given follower, entry and commit index.
+func (c *Core) HandleEntryAcknowledgement(from keyspace.ReplicaID, entry Position, commit keyspace.LogIndex) (isHandled bool) {
+	if c.role != RoleLeader || c.state.Term != entry.Term || entry.Index > c.writtenIndex {
 		return false
 	}
-	if p := c.findProgress(a.Followers[followerIndex]); p != nil {
-		p.commit = a.Commit
-		c.handleAcknowledgement(p, a.PreviousIndex+1)
+	if p := c.findProgress(from); p != nil {
+		p.commit = commit
+		c.handleAcknowledgement(p, entry.Index)
 	}
 	return true
+}
+
+// IsSettledAt reports whether the replica leads without a transfer, and its log ends at index, which is committed.
+func (c *Core) IsSettledAt(index keyspace.LogIndex) bool {
+	return c.CanProposeAfter(index) && c.state.Commit == index
 }
 
 // HasLeaderOutput is false only on a leader whose next Output would be empty.

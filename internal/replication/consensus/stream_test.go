@@ -62,9 +62,10 @@ func (c *streamingCore) TakeOutput(output *Output) {
 	}
 	var a StreamAppend
 	*output = Output{HardState: c.state}
-	if c.PrepareStreamAppend(&a, new(FollowerNodes)) {
+	if c.PrepareStreamAppend(c.log.getLastIndex()-1, &a, new(FollowerNodes)) && !c.log.hasMembershipChange(a.PreviousIndex, a.PreviousIndex+1) {
 		c.counts.taken.Add(1)
-		vote, syncToken := c.TakeStreamAppend(&a)
+		a.Data = c.log.getEntries(a.PreviousIndex, a.PreviousIndex+1)[0].Data
+		vote, syncToken := c.TakeStreamAppend(&a, len(a.Data))
 		*output = *newStreamOutput(&a, vote)
 		for index := range slices.DeleteFunc(slices.Clone(a.Followers[:]), func(id keyspace.ReplicaID) bool { return id == 0 }) {
 			output.Messages = append(output.Messages, Message{})

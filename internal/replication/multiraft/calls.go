@@ -65,6 +65,8 @@ func (w *worker) deliverCalls(calls []queuedCall, queuedAt time.Time) {
 		if queued := &calls[index]; queued.putCount == 0 {
 			prefetch.LoadSlice(queued.call.Key)
 			prefetch.LoadSlice(queued.call.Value)
+		} else if s := targets[index].hostedReplica; s != nil {
+			s.inlineReplica.PrefetchAppend(int(queued.end - queued.start))
 		}
 		targets[index].prefetchQueues()
 	}

@@ -124,7 +124,7 @@ func (w *worker) deliverEnvelopes(from keyspace.NodeID, reader *codec.Reader) (s
 		}
 		lines := leaderLines
 		if consensus.IsCompactAppend(body) {
-			lines = followerLines
+			lines = messageLines
 		}
 		targets = append(targets, eventTarget{rangeID: rangeID, lines: lines, body: body})
 	}

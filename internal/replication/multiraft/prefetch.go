@@ -9,11 +9,16 @@ import (
 // chunkLength is the number of replicas that a scan prefetches together. Their memory must fit in the core's own cache.
 const chunkLength = 32
 
-// These are the parts of a hosted replica that a follower's append, a leader's event and a late acknowledgement use.
+// These are the parts of a hosted replica that a follower's append in a frame, its other messages and a leader's event use.
 var (
 	followerLines = findLines((*replica.Replica).ListFollowerFields)
 	leaderLines   = findLines((*replica.Replica).ListLeaderFields)
-	progressLines = findLines((*replica.Replica).ListProgressFields)
+	messageLines  = findLines((*replica.Replica).ListMessageFields)
+	// lateLines includes the first line, which each nil check loads.
+	lateLines = func() prefetch.LineSet {
+		s := new(hostedReplica)
+		return prefetch.NewLineSet(s, []prefetch.Interval{prefetch.NewInterval(&s.worker, &s.worker), s.inlineReplica.GetLateResponseFields()})
+	}()
 )
 
 func findLines(listFields func(*replica.Replica) []prefetch.Interval) prefetch.LineSet {

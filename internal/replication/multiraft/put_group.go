@@ -5,12 +5,17 @@ import (
 	"sync"
 
 	"github.com/curlew-grid/tierkv/internal/base/bytepool"
+	"github.com/curlew-grid/tierkv/internal/base/codec"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
 )
 
-// putHeaderSize covers the sequence, tag, key size and value size that precede a put's key and value in putGroup.records.
-const putHeaderSize = 16
+// A record of putGroup.records is a put's sequence (8 bytes) and tag (4), and then its key and value as in a write batch.
+const (
+	putHeaderSize = 12
+	// maxPutLengthsSize bounds the two varints.
+	maxPutLengthsSize = 6
+)
 
 // putGroup is the part of a kv.PutBatch that goes to one worker. Once it is queued, it requires the worker's mutex.
 // Its buffers are freed before its puts wait for a majority, so one stalled put holds less than callOverheadBytes.
@@ -27,8 +32,9 @@ type putGroup struct {
 }
 
 var (
-	putGroups  = sync.Pool{New: func() any { return new(putGroup) }}
-	tagBuffers bytepool.Sized[uint32]
+	putGroups   = sync.Pool{New: func() any { return new(putGroup) }}
+	refusedRuns = sync.Pool{New: func() any { return new(replica.PutRun) }}
+	tagBuffers  bytepool.Sized[uint32]
 )
 
 // appendPutGroup copies runs of batch into a new group, and appends one element for each to calls.
@@ -37,7 +43,7 @@ func appendPutGroup(calls []queuedCall, batch *kv.PutBatch, runs [][]kv.Put) []q
 	for _, run := range runs {
 		g.pendingCount += len(run)
 		for i := range run {
-			size += putHeaderSize + run[i].GetDataSize()
+			size += putHeaderSize + maxPutLengthsSize + run[i].GetDataSize()
 		}
 	}
 	g.call.Request, g.call.Completer, g.completer = batch.Call.Request, g, batch.Completer
@@ -48,8 +54,8 @@ func appendPutGroup(calls []queuedCall, batch *kv.PutBatch, runs [][]kv.Put) []q
 		for i := range run {
 			put := &run[i]
 			records = binary.LittleEndian.AppendUint64(records, put.Sequence)
-			records = binary.LittleEndian.AppendUint64(records, uint64(put.Tag)|uint64(len(put.Key))<<32|uint64(len(put.Value))<<48)
-			records = append(append(records, put.Key...), put.Value...)
+			records = binary.LittleEndian.AppendUint32(records, put.Tag)
+			records = codec.AppendBytes(codec.AppendBytes(records, put.Key), put.Value)
 		}
 		calls = append(calls, queuedCall{
 			call: &g.call, rangeID: run[0].RangeID, start: uint32(start), end: uint32(len(records)), putCount: uint32(len(run)),
@@ -61,18 +67,18 @@ func appendPutGroup(calls []queuedCall, batch *kv.PutBatch, runs [][]kv.Put) []q
 
 func getPutGroup(call *kv.Call) *putGroup { return call.Completer.(*putGroup) }
 
-// readPuts appends the puts of a run to puts. They are valid until finishRun.
-func (g *putGroup) readPuts(puts []kv.Put, run *queuedCall) []kv.Put {
-	for records := g.records[run.start:run.end]; len(records) > 0; {
-		sequence, fields := binary.LittleEndian.Uint64(records), binary.LittleEndian.Uint64(records[8:])
-		keyEnd := putHeaderSize + int(uint16(fields>>32))
-		valueEnd := keyEnd + int(fields>>48)
-		puts = append(puts, kv.Put{})
-		put := &puts[len(puts)-1]
-		put.RangeID, put.Sequence, put.Tag = run.rangeID, sequence, uint32(fields)
-		put.Key, put.Value, records = records[putHeaderSize:keyEnd:keyEnd], records[keyEnd:valueEnd:valueEnd], records[valueEnd:]
+// readPuts overwrites puts with those of a run, and returns the sum of their data sizes. They are valid until finishRun.
+func (g *putGroup) readPuts(puts *replica.PutRun, run *queuedCall) (dataSize int) {
+	records := g.records[run.start:run.end]
+	puts.Batch.Reset(records)
+	puts.Tags = puts.Tags[:0]
+	for reader := codec.NewReader(records); reader.HasMore(); {
+		header := reader.ReadFixed(putHeaderSize)
+		puts.Batch.ReadPut(kv.OperationID{Client: g.call.ID.Client, Sequence: binary.LittleEndian.Uint64(header)}, g.call.DeduplicationTime, &reader)
+		dataSize += puts.Batch.Writes[len(puts.Tags)].GetDataSize()
+		puts.Tags = append(puts.Tags, binary.LittleEndian.Uint32(header[8:]))
 	}
-	return puts
+	return dataSize
 }
 
 // finishRun follows the delivery of each run, in order. completedCount of its puts have been given to the completer.
@@ -93,13 +99,11 @@ func (g *putGroup) releasePuts(count int) {
 }
 
 func (g *putGroup) refuseRun(run *queuedCall, response *kv.Response) {
-	var puts [maxRunLength]kv.Put
-	tags, dataSize := tagBuffers.Take(int(run.putCount)), 0
-	for _, put := range g.readPuts(puts[:0], run) {
-		tags, dataSize = append(tags, put.Tag), dataSize+put.GetDataSize()
-	}
-	g.completer.CompletePuts(tags, dataSize, response)
-	tagBuffers.Recycle(tags)
+	puts := refusedRuns.Get().(*replica.PutRun)
+	dataSize := g.readPuts(puts, run)
+	g.completer.CompletePuts(puts.Tags, dataSize, response)
+	puts.Batch.Reset(nil)
+	refusedRuns.Put(puts)
 	g.finishRun(run, int(run.putCount))
 }
 
@@ -115,18 +119,19 @@ func (w *worker) deliverPuts(run *queuedCall, s *hostedReplica) {
 			return
 		}
 	}
-	w.puts = g.readPuts(w.puts[:0], run)
-	// ProposePuts may fail the range's open batch, which must not release the group.
+	puts := &w.puts
+	dataSize := g.readPuts(puts, run)
+	// A proposal may fail the range's open batch, which must not release the group.
 	g.pendingCount++
-	if s != nil && s.replica.ProposePuts(&g.call, w.puts) {
-		w.recordCallBytes(int64(putCount*(callOverheadBytes-putHeaderSize)) + int64(run.end-run.start))
+	if g.call.RangeID = run.rangeID; s != nil && s.replica.AdmitPuts(&g.call, puts) {
+		w.proposePuts(s, &g.call, puts)
+		w.recordCallBytes(int64(putCount*callOverheadBytes + dataSize))
 		g.finishRun(run, 1)
 		return
 	}
-	for i := range w.puts {
-		put := &w.puts[i]
-		g.call.SelectPut(put)
-		w.deliverCall(g.completer.DetachPut(put.Tag, put.GetDataSize(), &g.call.Request), s)
+	for i, tag := range puts.Tags {
+		puts.SelectPut(&g.call, i)
+		w.deliverCall(g.completer.DetachPut(tag, puts.Batch.Writes[i].GetDataSize(), &g.call.Request), s)
 	}
 	g.finishRun(run, 1+putCount)
 }

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/prefetch"
 )
 
 // replicaIndex finds a worker's hosted replicas by range ID. A map lookup misses the cache twice, so a direct-mapped array of hints is in front of it.
@@ -22,6 +23,9 @@ func newReplicaIndex(workerCount int) replicaIndex {
 func (x *replicaIndex) getHint(rangeID keyspace.RangeID) **hostedReplica {
 	return &x.hints[int(uint32(rangeID)/x.stride)&(len(x.hints)-1)]
 }
+
+// prefetchHint precedes guessReplica.
+func (x *replicaIndex) prefetchHint(rangeID keyspace.RangeID) { prefetch.LoadValue(x.getHint(rangeID)) }
 
 // guessReplica reads no hosted replica, so that the caller can prefetch the result. It may be nil or belong to another range.
 func (x *replicaIndex) guessReplica(rangeID keyspace.RangeID) *hostedReplica {

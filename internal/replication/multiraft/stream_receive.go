@@ -118,32 +118,35 @@ func (w *worker) deliverFrame(from keyspace.NodeID, message *stream.Message) err
 func (w *worker) admitFrame(appends []stream.ParsedAppend) bool {
 	var byteCount int64
 	for i := range appends {
-		byteCount += int64(appends[i].Batch.Size)
+		byteCount += int64(appends[i].DataSize)
 	}
 	return w.admitAppend(byteCount)
 }
 
 // acceptAppends logs nothing else meanwhile, so the frame precedes the later log updates of its ranges.
 func (w *worker) acceptAppends(from keyspace.NodeID, appends []stream.ParsedAppend, followerIndex int) {
-	receiver, targets, mayBeOldCopy := &w.receiver, w.targets, w.manager.peers.MayBeOldCopy()
+	receiver, mayBeOldCopy := &w.receiver, w.manager.peers.MayBeOldCopy()
 	for i := range appends {
-		targets = append(targets, eventTarget{rangeID: appends[i].RangeID, lines: followerLines})
+		w.hostedReplicas.prefetchHint(appends[i].RangeID)
 	}
-	w.guessReplicas(targets)
-	loadReplica := func(index int) { targets[index].prefetchReplica() }
-	loadQueues := func(index int) {
-		if s := targets[index].hostedReplica; s != nil {
-			s.inlineReplica.PrefetchAppend(appends[index].Batch.Size)
+	loadReplica := func(index int) {
+		if s := w.hostedReplicas.guessReplica(appends[index].RangeID); s != nil {
+			prefetch.LoadLines(s, followerLines)
 		}
 	}
-	for index := range prefetch.Iterate(len(targets), loadReplica, loadQueues) {
-		a := &appends[index]
+	loadStage := func(index int) {
+		if s := w.hostedReplicas.guessReplica(appends[index].RangeID); s != nil {
+			s.inlineReplica.PrefetchAppend(appends[index].DataSize)
+		}
+	}
+	for index := range prefetch.Iterate(len(appends), loadReplica, loadStage) {
+		a, batch := &appends[index].Append, receiver.decoder.GetBatch(&appends[index])
 		s := w.hostedReplicas.findReplica(a.RangeID)
 		if s == nil || s.isDirty || w.hasUnknownFloor(a.RangeID) || mayBeOldCopy && s.oldCopyFilter.isApplicable(w.manager.peers, s.replica, from) {
 			receiver.votes = receiver.votes.AddRefused()
 			continue
 		}
-		vote, isAccepted := s.replica.AcceptStreamAppend(a, followerIndex, &w.scratch)
+		vote, isAccepted := s.replica.AcceptStreamAppend(a, &batch, followerIndex, &w.scratch)
 		if !isAccepted {
 			receiver.votes = receiver.votes.AddRefused()
 			continue
@@ -152,6 +155,4 @@ func (w *worker) acceptAppends(from keyspace.NodeID, appends []stream.ParsedAppe
 		s.recordPersisted(a.PreviousIndex + 1)
 		w.finishLogs(s, s.replica.FinishEvents(&w.scratch))
 	}
-	clear(targets)
-	w.targets = targets[:0]
 }

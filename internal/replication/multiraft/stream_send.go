@@ -4,8 +4,10 @@ import (
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/base/codec"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/prefetch"
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
 	"github.com/curlew-grid/tierkv/internal/replication/stream"
 )
@@ -27,40 +29,74 @@ type streamSender struct {
 	epoch  uint16
 	window frameWindow
 
-	next       stream.ParsedAppend
+	next       stream.Append
+	batch      rangestate.WriteBatch
 	nodes      consensus.FollowerNodes
 	compressed []byte
 }
 
-// streamEntry moves a leader's new entry to a frame, if that is all that it has to log and to append.
+// streamEntry moves a leader's open batch to a frame, if that is all that it has to log and to append.
 func (w *worker) streamEntry(s *hostedReplica) (isStreamed bool) {
-	sender := &w.sender
-	a := &sender.next.Append
-	if !s.replica.PrepareStreamAppend(&sender.next, &sender.nodes, &w.scratch) {
+	if !s.replica.HasStreamableBatch() {
 		return false
 	}
-	frame := sender.ensureFrame()
+	frame := w.prepareAppend(s)
+	if frame != nil {
+		s.replica.ParseOpenBatch(&w.sender.batch)
+		w.addAppend(s, frame, &w.sender.batch)
+	}
+	return frame != nil
+}
+
+// proposePuts follows Replica.AdmitPuts. Among many ranges, one without pending writes is unlikely to get more in this batch,
+// so its puts go straight to a frame.
+func (w *worker) proposePuts(s *hostedReplica, call *kv.Call, puts *replica.PutRun) {
+	var frame *openFrame
+	if w.isUncached() && !s.isDirty && !s.replica.HasPendingWrites() && puts.Batch.Size <= stream.MaxDataBytes/2 {
+		frame = w.prepareAppend(s)
+	}
 	if frame == nil {
-		return false
+		s.replica.BatchPuts(call, puts)
+		return
 	}
+	s.replica.AddStreamedPuts(call, puts)
+	w.addAppend(s, frame, &puts.Batch)
+	if s.isDirty || s.replica.HasOutput() {
+		s.ScheduleProcessing()
+	} else {
+		w.finishLogs(s, s.replica.FinishEvents(&w.scratch))
+	}
+}
+
+// prepareAppend returns the frame for the replica's next entry, or nil if it must take the ordinary path.
+func (w *worker) prepareAppend(s *hostedReplica) *openFrame {
+	if !s.replica.PrepareStreamAppend(&w.sender.next, &w.sender.nodes) {
+		return nil
+	}
+	return w.sender.ensureFrame()
+}
+
+// addAppend proposes batch as the entry of the last prepareAppend.
+func (w *worker) addAppend(s *hostedReplica, frame *openFrame, batch *rangestate.WriteBatch) {
+	sender := &w.sender
+	a := &sender.next
 	// An earlier entry of the range may be in another frame.
-	if !frame.encoder.HasCapacity(a) || len(sender.frames) > 1 && s.streamEpoch == sender.epoch {
+	if !frame.encoder.HasCapacity(batch.Size) || len(sender.frames) > 1 && s.streamEpoch == sender.epoch {
 		w.closeFrames()
 		frame = sender.ensureFrame()
 	}
-	frame.encoder.AddAppend(a, &sender.next.Batch)
-	vote, token := s.replica.TakeStreamAppend(a)
-	frame.votes, a.Data = frame.votes.AddAccepted(vote), nil
+	frame.encoder.AddAppend(a, batch)
+	vote, token := s.replica.TakeStreamAppend(a, batch, &w.scratch)
+	frame.votes = frame.votes.AddAccepted(vote)
 	frame.sent.entries = append(frame.sent.entries, sentEntry{syncWaiter{s, token}, *a})
 	s.streamEpoch = sender.epoch
 	s.recordPersisted(a.PreviousIndex + 1)
-	return true
 }
 
 // ensureFrame returns the open frame for sender.nodes, or nil if too many are open.
 func (sender *streamSender) ensureFrame() *openFrame {
 	for i := range sender.frames {
-		if sender.frames[i].sent.nodes == sender.nodes {
+		if consensus.AreEqualIDs(&sender.frames[i].sent.nodes, &sender.nodes) {
 			return &sender.frames[i]
 		}
 	}
@@ -137,12 +173,22 @@ func (w *worker) deliverFrameResponses(frame *sentFrame) {
 	loadReplica := func(index int) { prefetch.LoadLines(entries[index].hostedReplica, leaderLines) }
 	loadQueues := func(index int) { entries[index].hostedReplica.inlineReplica.PrefetchQueues() }
 	if isLate {
-		loadReplica, loadQueues = func(index int) { prefetch.LoadLines(entries[index].hostedReplica, progressLines) }, func(int) {}
+		loadReplica = func(index int) { prefetch.LoadLines(entries[index].hostedReplica, lateLines) }
+		loadQueues = func(index int) {
+			if entry := &entries[index]; !entry.hostedReplica.inlineReplica.CanDeferResponse(&entry.Append) {
+				prefetch.LoadLines(entry.hostedReplica, leaderLines)
+			}
+		}
 	}
 	mayBeOldCopy := w.manager.peers.MayBeOldCopy()
+	expectsResponse := w.isUncached() && !frame.hasAllResponses()
+	mayDefer := isLate && !mayBeOldCopy && frame.responseCount == frame.deliveredCount+1
 	for index := range prefetch.Iterate(len(entries), loadReplica, loadQueues) {
 		entry := &entries[index]
 		s := entry.hostedReplica
+		if mayDefer && frame.deferResponse(index) {
+			continue
+		}
 		for followerIndex, nodeID := range frame.nodes {
 			if !frame.accepted[followerIndex].Contains(index) {
 				continue
@@ -159,8 +205,29 @@ func (w *worker) deliverFrameResponses(frame *sentFrame) {
 		if !s.isDirty && !s.isDestroyed && s.replica.NeedsFinishing(isLate) {
 			w.finishLogs(s, s.replica.FinishEvents(&w.scratch))
 		}
+		if expectsResponse && s.isTicking && !s.isDirty {
+			s.replica.ExpectLateResponse(&entry.Append)
+		}
 		w.processUncached()
 	}
+}
+
+// deferResponse leaves the frame's only new response with the replica of an entry, if that has no use for it yet.
+func (f *sentFrame) deferResponse(index int) (isDeferred bool) {
+	entry := &f.entries[index]
+	r := &entry.hostedReplica.inlineReplica
+	if !r.CanDeferResponse(&entry.Append) {
+		return false
+	}
+	if f.hasNewSync {
+		r.DeferSync(&entry.Append, entry.token)
+	}
+	for followerIndex := range f.accepted {
+		if f.accepted[followerIndex].Contains(index) {
+			r.DeferAcknowledgement(&entry.Append, followerIndex)
+		}
+	}
+	return true
 }
 
 func fillAcknowledgement(envelope *replica.Envelope, message *consensus.Message, a *stream.Append, followerIndex int) {

@@ -129,12 +129,16 @@ func (w *frameWindow) canForget(frame *sentFrame, now time.Time) bool {
 	if !frame.isSynced || frame.deliveredCount < frame.responseCount {
 		return false
 	}
-	for i, nodeID := range frame.nodes {
-		if nodeID != 0 && !frame.hasAnswered[i] {
-			return w.entryCount > maxWindowEntryCount || now.Sub(frame.sentAt).Abs() > maxFrameAge
+	return frame.hasAllResponses() || w.entryCount > maxWindowEntryCount || now.Sub(frame.sentAt).Abs() > maxFrameAge
+}
+
+func (f *sentFrame) hasAllResponses() bool {
+	for i, nodeID := range f.nodes {
+		if nodeID != 0 && !f.hasAnswered[i] {
+			return false
 		}
 	}
-	return true
+	return f.isSynced
 }
 
 // mayHoldResponses reports whether deliverResponses may have work at a later time even without another response.

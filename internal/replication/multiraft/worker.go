@@ -94,7 +94,7 @@ type worker struct {
 	// completed holds the calls that have a response, until their Completers are told.
 	completed []*kv.Call
 	timer     callTimer
-	puts      []kv.Put
+	puts      replica.PutRun
 
 	// record is the next WAL record. Its sequence will be at least minRecordSequence.
 	record            []byte

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
+	"slices"
 	"testing"
 	"time"
 	"unsafe"
@@ -34,6 +35,7 @@ const (
 	putsPerRound     = 240
 	putsPerReport    = 2
 	putsPerGet       = 40
+	putBytes         = 160
 	randomValueBytes = 64
 )
 
@@ -71,6 +73,7 @@ type workerLoad struct {
 	managers                  []*multiraft.Manager
 	ranges                    []loadedRange
 	batches                   [3][]*kv.Call
+	putBatch                  kv.PutBatch
 	freeCalls                 []*kv.Call
 	nextRangeIndex            int
 	submittedCount, doneCount int
@@ -85,6 +88,35 @@ func (l *workerLoad) CompleteCall(call *kv.Call) {
 	l.freeCalls = append(l.freeCalls, call)
 }
 
+func (l *workerLoad) CompletePuts(tags []uint32, _ int, response *kv.Response) {
+	if l.doneCount += len(tags); response.Status != kv.StatusOK {
+		l.failureCount += len(tags)
+	}
+}
+
+func (l *workerLoad) DetachPut(_ uint32, _ int, request *kv.Request) *kv.Call {
+	call := &kv.Call{Request: *request, Completer: l}
+	buffer := append(append(make([]byte, 0, putBytes), request.Key...), request.Value...)
+	call.Key, call.Value = buffer[:len(request.Key)], buffer[len(request.Key):]
+	return call
+}
+
+// submitCalls passes the puts in one batch, as a session does.
+func (l *workerLoad) submitCalls(manager *multiraft.Manager, calls []*kv.Call) {
+	l.putBatch.Reset(l)
+	calls = slices.DeleteFunc(calls, func(call *kv.Call) bool {
+		isAdded := l.putBatch.AddPut(0, &call.Request)
+		if isAdded {
+			l.freeCalls = append(l.freeCalls, call)
+		}
+		return isAdded
+	})
+	if len(l.putBatch.Puts) > 0 {
+		calls = append(calls, &l.putBatch.Call)
+	}
+	manager.SubmitCalls(calls)
+}
+
 func (l *workerLoad) drawRange() loadedRange {
 	if l.Random().IntN(100) < 19 {
 		return l.ranges[l.Random().IntN(len(l.ranges)/50+1)]
@@ -95,7 +127,7 @@ func (l *workerLoad) drawRange() loadedRange {
 
 func (l *workerLoad) addCall(kind kv.Kind, target loadedRange) {
 	if len(l.freeCalls) == 0 {
-		l.freeCalls = append(l.freeCalls, &kv.Call{Request: kv.Request{Key: make([]byte, 0, 160)}, Completer: l})
+		l.freeCalls = append(l.freeCalls, &kv.Call{Request: kv.Request{Key: make([]byte, 0, putBytes)}, Completer: l})
 	}
 	call := l.freeCalls[len(l.freeCalls)-1]
 	l.freeCalls = l.freeCalls[:len(l.freeCalls)-1]
@@ -123,7 +155,7 @@ func (l *workerLoad) submitPuts(putCount int) {
 		}
 		if number%putsPerRound == 0 || number == putCount {
 			for index, manager := range l.managers {
-				manager.SubmitCalls(l.batches[index])
+				l.submitCalls(manager, l.batches[index])
 				l.batches[index] = l.batches[index][:0]
 			}
 			l.Sleep(putInterval * putsPerRound / time.Duration(len(l.ranges)))

@@ -26,63 +26,6 @@ type BatchColumns struct {
 	id             kv.OperationID
 }
 
-// ParsedWrite is a Write inside a batch or a column, whose memory its slices alias.
-type ParsedWrite struct {
-	Write
-	// body is the encoded write from its key on.
-	body []byte
-}
-
-// WriteBatch is a parsed write batch.
-type WriteBatch struct {
-	Horizon kv.DeduplicationTime
-	Writes  []ParsedWrite
-	// Size is the length of its encoding.
-	Size int
-}
-
-// readBody reads what follows the stamp of a write.
-func (w *ParsedWrite) readBody(reader *codec.Reader) {
-	start := reader.GetRemaining()
-	if w.Kind == WritePut {
-		w.Key, w.Value = reader.ReadBytesPair()
-	} else if w.Key, w.Value = readKeyAndValue(reader, w.Kind); w.Kind == WriteAtomic {
-		readAtomicSuffix(reader)
-	}
-	w.body = start[:len(start)-len(reader.GetRemaining())]
-}
-
-// extendWrites adds an element with an arbitrary value.
-func extendWrites(writes []ParsedWrite) []ParsedWrite {
-	if len(writes) == cap(writes) {
-		return append(writes, ParsedWrite{})
-	}
-	return writes[:len(writes)+1]
-}
-
-// Parse overwrites b with a valid write batch, and reuses the memory of b.Writes.
-func (b *WriteBatch) Parse(data []byte) {
-	reader := codec.NewReader(data[1:])
-	b.Horizon, b.Writes, b.Size = kv.DeduplicationTime(reader.ReadVarint()), b.Writes[:0], len(data)
-	for reader.HasMore() {
-		b.Writes = extendWrites(b.Writes)
-		write := &b.Writes[len(b.Writes)-1]
-		kind, id, stamp := readWriteHeader(&reader)
-		write.Kind, write.ID, write.DeduplicationTime = kind, id, kv.DeduplicationTime(stamp)
-		write.readBody(&reader)
-	}
-}
-
-// AppendEncoded is the inverse of Parse.
-func (b *WriteBatch) AppendEncoded(buffer []byte) []byte {
-	buffer = BeginWriteBatch(buffer, b.Horizon)
-	for i := range b.Writes {
-		write := &b.Writes[i]
-		buffer = append(appendWriteHeader(buffer, write.Kind, write.ID, write.DeduplicationTime), write.body...)
-	}
-	return buffer
-}
-
 // SplitBatch appends a batch to the columns.
 func (c *BatchColumns) SplitBatch(headers, bodies []byte, batch *WriteBatch) (_, _ []byte) {
 	flagsIndex := len(headers)
@@ -97,7 +40,7 @@ func (c *BatchColumns) SplitBatch(headers, bodies []byte, batch *WriteBatch) (_,
 			flagsIndex, headers = len(headers), append(headers, 0)
 		}
 		flags, client, sequence, stamp := byte(write.Kind), write.ID.Client, write.ID.Sequence, int64(write.DeduplicationTime)
-		bodies = append(bodies, write.body...)
+		bodies = append(bodies, batch.getBody(write)...)
 		if client != c.id.Client {
 			headers, flags = binary.LittleEndian.AppendUint64(headers, client), flags|hasClientFlag
 		}
@@ -114,13 +57,14 @@ func (c *BatchColumns) SplitBatch(headers, bodies []byte, batch *WriteBatch) (_,
 	return headers, bodies
 }
 
-// ReadBatch overwrites batch with the next batch of the columns, whose writes it appends to writes. The caller checks the errors of both readers.
-func (c *BatchColumns) ReadBatch(batch *WriteBatch, writes []ParsedWrite, headers, bodies *codec.Reader) []ParsedWrite {
-	flags, firstIndex := headers.ReadUint8(), len(writes)
+// ReadBatch appends the writes of the next batch of the columns to writes, and returns the Horizon and Size of its WriteBatch, whose Source is the data of bodies.
+// The caller checks the errors of both readers.
+func (c *BatchColumns) ReadBatch(writes *[]ParsedWrite, headers, bodies *codec.Reader) (horizon kv.DeduplicationTime, size int) {
+	flags := headers.ReadUint8()
 	if flags&hasHorizonFlag != 0 {
 		c.horizon += headers.ReadVarint()
 	}
-	size := 1 + codec.GetVarintSize(c.horizon)
+	size = getBatchHeaderSize(kv.DeduplicationTime(c.horizon))
 	for isLast := flags&^hasHorizonFlag == isLastFlag; !isLast; {
 		if flags&hasClientFlag != 0 {
 			c.id.Client = headers.ReadUint64()
@@ -131,15 +75,13 @@ func (c *BatchColumns) ReadBatch(batch *WriteBatch, writes []ParsedWrite, header
 		if flags&hasStampFlag != 0 {
 			c.stamp += headers.ReadVarint()
 		}
-		writes = extendWrites(writes)
-		write := &writes[len(writes)-1]
+		write := extendWrites(writes)
 		write.Kind, write.ID.Client, write.ID.Sequence, write.DeduplicationTime = WriteKind(flags&writeKindMask), c.id.Client, c.id.Sequence, kv.DeduplicationTime(c.stamp)
 		write.readBody(bodies)
-		size += 1 + 8 + codec.GetUvarintSize(c.id.Sequence) + codec.GetVarintSize(c.stamp) + len(write.body)
+		size += write.getEncodedSize()
 		if isLast = flags&isLastFlag != 0 || bodies.GetError() != nil; !isLast {
 			flags = headers.ReadUint8()
 		}
 	}
-	batch.Horizon, batch.Writes, batch.Size = kv.DeduplicationTime(c.horizon), writes[firstIndex:], size
-	return writes
+	return kv.DeduplicationTime(c.horizon), size
 }

@@ -42,7 +42,8 @@ func TestColumnsRestoreEachKindOfBatch(t *testing.T) {
 	}
 	headerReader, bodyReader := codec.NewReader(headers), codec.NewReader(bodies)
 	for index, expected := range batches {
-		joiner.ReadBatch(&parsed, nil, &headerReader, &bodyReader)
+		parsed = WriteBatch{Source: bodies}
+		parsed.Horizon, parsed.Size = joiner.ReadBatch(&parsed.Writes, &headerReader, &bodyReader)
 		if actual := parsed.AppendEncoded(nil); !bytes.Equal(actual, expected) || parsed.Size != len(expected) {
 			t.Fatalf("batch %d is %x with size %d, expected %x", index, actual, parsed.Size, expected)
 		}

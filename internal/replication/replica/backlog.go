@@ -35,9 +35,9 @@ func (r *Replica) admitBacklogAppend(to keyspace.ReplicaID, byteCount int64) boo
 
 // creditBacklog offsets the new entries that deferred members would have received unpaced, had they been current.
 // Otherwise each wait would lengthen the next, and the catch-up time would be exponential in the write rate.
-func (r *Replica) creditBacklog(entries []consensus.Entry) {
+func (r *Replica) creditBacklog(wireBytes int64) {
 	if r.isLeader && len(r.deferredMembers) > 0 {
-		r.host.CreditBacklog(int64(len(r.deferredMembers)) * consensus.GetWireBytes(entries))
+		r.host.CreditBacklog(int64(len(r.deferredMembers)) * wireBytes)
 	}
 }
 

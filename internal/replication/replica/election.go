@@ -81,6 +81,9 @@ func (r *Replica) IsBusyAndSettled() bool {
 }
 
 func (r *Replica) tickLeader() bool {
+	if r.handleLateResponse() && r.group.HasLeaderOutput() {
+		r.host.ScheduleProcessing()
+	}
 	timer, status := &r.heartbeat, r.group.GetStatus()
 	mustEndTransfer := status.IsTransferring && r.tickTransfer(status)
 	isBlocked := r.tickBlockedLog(status)

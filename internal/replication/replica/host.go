@@ -112,9 +112,9 @@ type RaftIO interface {
 	CompleteCall(call *kv.Call, response kv.Response)
 	// RedirectCall finishes a call whose key the replica does not own.
 	RedirectCall(call *kv.Call)
-	// AcknowledgePut finishes a put of ProposePuts with kv.StatusOK.
+	// AcknowledgePut finishes a put of AdmitPuts with kv.StatusOK.
 	AcknowledgePut(write PendingWrite)
-	// DetachPut returns a call with the given key for a put of ProposePuts, which the replica then finishes like any other.
+	// DetachPut returns a call with the given key for a put of AdmitPuts, which the replica then finishes like any other.
 	DetachPut(write PendingWrite, key []byte) *kv.Call
 	// AddMemtableBytes reports a change in the memory that memtables use.
 	AddMemtableBytes(delta int64)

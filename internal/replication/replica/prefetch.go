@@ -6,30 +6,28 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/prefetch"
 )
 
-// ListFollowerFields returns the memory that a follower's append uses.
+// ListFollowerFields returns the memory that a follower's staged append uses.
 func (r *Replica) ListFollowerFields() []prefetch.Interval {
-	return append(r.group.ListFollowerFields(), prefetch.NewInterval(&r.host, &r.state), prefetch.NewInterval(&r.applied, &r.scope))
+	return append(r.group.ListFollowerFields(), prefetch.NewInterval(&r.host, &r.stage))
+}
+
+// ListMessageFields returns the memory that a follower's other events use.
+func (r *Replica) ListMessageFields() []prefetch.Interval {
+	return append(r.group.ListMessageFields(), prefetch.NewInterval(&r.host, &r.deduplicator))
 }
 
 // ListLeaderFields returns the memory that a leader's events use.
 func (r *Replica) ListLeaderFields() []prefetch.Interval {
-	return append(r.group.ListLeaderFields(), prefetch.NewInterval(&r.host, &r.inlineMemtables), prefetch.NewInterval(&r.writes, &r.load))
-}
-
-// ListProgressFields returns the memory that an acknowledgement uses if it commits nothing.
-func (r *Replica) ListProgressFields() []prefetch.Interval {
-	return append(r.group.ListLeaderFields(), prefetch.NewInterval(&r.leader, &r.state))
+	return append(r.group.ListLeaderFields(), prefetch.NewInterval(&r.host, &r.inlineMemtables), prefetch.NewInterval(&r.late, &r.inlineProposals[0]))
 }
 
 // PrefetchEntries precedes PrefetchApply, and starts loading the parts of the replica that only Apply uses on a follower.
 func (r *Replica) PrefetchEntries() {
 	if !r.isLeader {
-		prefetch.LoadValue(&r.deduplicator)
-		prefetch.LoadValue(&r.memtables)
-		prefetch.LoadValue(&r.inlineMemtables)
+		prefetch.LoadInterval(prefetch.NewInterval(&r.options, &r.inlineMemtables))
 		r.group.PrefetchEntries()
-		prefetch.LoadAll(r.stage.writes)
 	}
+	prefetch.LoadAll(r.stage.writes)
 }
 
 // PrefetchSync starts loading what MarkSynced reads.
@@ -57,8 +55,11 @@ func (r *Replica) PrefetchUsage() {
 
 // PrefetchQueues starts loading what an event and ProcessEvents read beyond the replica's own fields.
 func (r *Replica) PrefetchQueues() {
-	r.group.PrefetchQueues()
+	if !r.stage.records.IsOpen() {
+		r.group.PrefetchQueues()
+	}
 	if r.isLeader {
+		r.group.PrefetchReads()
 		prefetch.LoadSlice(r.reads.rounds)
 		// The queues of a busy range have outgrown their inline arrays.
 		if cap(r.writes.calls) > len(r.inlineCalls) {
@@ -74,6 +75,7 @@ func (r *Replica) PrefetchAppend(size int) {
 		r.stage.records.Prefetch(size)
 		prefetch.LoadSpare(r.stage.writes, 2*unsafe.Sizeof(stagedWrite{}))
 	} else if !r.isLeader {
+		prefetch.LoadInterval(prefetch.NewInterval(&r.options, &r.deduplicator))
 		r.group.PrefetchQueues()
 	}
 }
@@ -83,7 +85,7 @@ func (r *Replica) PrefetchApply() {
 	r.group.PrefetchCommitted()
 	r.deduplicator.Prefetch(r.estimateWriteCount())
 	if len(r.memtables) > 0 {
-		prefetch.LoadValue(r.memtables[0].Memtable)
+		r.memtables[0].PrefetchCounts()
 	}
 	if r.isLeader {
 		for _, write := range r.writes.calls[:min(len(r.writes.calls), len(r.inlineCalls))] {
@@ -104,6 +106,9 @@ func (r *Replica) PrefetchMemtable() {
 // estimateWriteCount returns about the number of small writes that Apply starts with.
 func (r *Replica) estimateWriteCount() int {
 	const typicalWriteBytes = 192
+	if r.stage.records.IsOpen() {
+		return len(r.stage.writes) - int(r.stage.appliedCount)
+	}
 	unappliedCount := max(int(r.persistedIndex-r.applied.Index), 1)
 	return (int(min(r.unappliedBytes, maxDeferredBytes))*r.group.CountCommitted()/unappliedCount + typicalWriteBytes - 1) / typicalWriteBytes
 }

@@ -5,9 +5,9 @@ import (
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 )
 
-// PendingWrite is a write in the log or the open batch. For a put of ProposePuts, only the log has the key and value.
+// PendingWrite is a write in the log or the open batch. For a put of AdmitPuts, only the log has the key and value.
 type PendingWrite struct {
-	// Call is the write's own call if DataSize is zero, and otherwise the one that was passed to ProposePuts.
+	// Call is the write's own call if DataSize is zero, and otherwise the one that was passed to AdmitPuts.
 	Call *kv.Call
 	// Tag and DataSize are those of the kv.Put.
 	Tag, DataSize uint32
@@ -15,43 +15,72 @@ type PendingWrite struct {
 
 func (w PendingWrite) isBatched() bool { return w.DataSize != 0 }
 
-// ProposePuts is HandleCall for puts that share the other fields of call, if all of them can enter the log at once.
-// A refusal has no effect, and the host passes each put to HandleCall. It overwrites the fields of call that kv.Put has.
-func (r *Replica) ProposePuts(call *kv.Call, puts []kv.Put) (isProposed bool) {
+// PutRun is puts to one range that share the client, the stamp and the other fields of a call.
+type PutRun struct {
+	// Batch has no horizon yet.
+	Batch rangestate.WriteBatch
+	// Tags is parallel to Batch.Writes.
+	Tags []uint32
+}
+
+// SelectPut makes call the request of the put at index.
+func (run *PutRun) SelectPut(call *kv.Call, index int) {
+	write := &run.Batch.Writes[index]
+	call.ID.Sequence, call.Key, call.Value = write.ID.Sequence, run.Batch.GetKey(write), run.Batch.GetValue(write)
+}
+
+// AdmitPuts reports whether all puts of run can enter the log at once. BatchPuts or AddStreamedPuts must then follow, and together they are HandleCall.
+// After a refusal, the host passes each put to HandleCall. All three may call run.SelectPut.
+func (r *Replica) AdmitPuts(call *kv.Call, run *PutRun) (isAdmitted bool) {
 	if r.state == nil || !r.isLeader || r.isSuspended || r.scope.IsRestoring || r.writeHold != nil {
 		return false
 	}
 	size := 0
-	for i := range puts {
-		call.SelectPut(&puts[i])
-		if !r.isOwnerOf(call) || len(r.latches) > 0 && r.findLatch(call.Key) != nil ||
-			call.Authorization != nil && r.reauthorizeWrite(call) != nil {
+	for i := range run.Batch.Writes {
+		write := &run.Batch.Writes[i]
+		if key := run.Batch.GetKey(write); !r.scope.Span.Contains(key) || len(r.latches) > 0 && r.findLatch(key) != nil {
 			return false
 		}
-		size += writeOverheadBytes + puts[i].GetDataSize()
+		if size += writeOverheadBytes + write.GetDataSize(); call.Authorization != nil {
+			if run.SelectPut(call, i); r.reauthorizeWrite(call) != nil {
+				return false
+			}
+		}
 	}
 	// Apart from the authorization, admission has the same result for all of them.
-	if r.checkAdmission(call).Status != kv.StatusOK || !r.reserveBatchSpace(size, call.DeduplicationTime) {
-		return false
-	}
-	writes := &r.writes
-	for i := range puts {
-		put := &puts[i]
-		r.load.recordOperations(put.Key, 1+EstimateExtraOperations(len(put.Value), 0))
-		writes.batch = rangestate.AppendWrite(writes.batch, rangestate.Write{
-			ID: kv.OperationID{Client: call.ID.Client, Sequence: put.Sequence}, DeduplicationTime: call.DeduplicationTime,
-			Kind: rangestate.WritePut, Key: put.Key, Value: put.Value,
-		})
-		writes.calls = append(writes.calls, PendingWrite{Call: call, Tag: put.Tag, DataSize: uint32(put.GetDataSize())})
+	run.SelectPut(call, len(run.Tags)-1)
+	return r.checkAdmission(call).Status == kv.StatusOK && r.host.AdmitProposal(int64(size))
+}
+
+// BatchPuts adds the puts to the open batch.
+func (r *Replica) BatchPuts(call *kv.Call, run *PutRun) {
+	r.growBatch(writeOverheadBytes+run.Batch.Size, call.DeduplicationTime)
+	r.writes.batch = run.Batch.AppendWrites(r.writes.batch)
+	r.addPendingPuts(call, run)
+	r.scheduleBatch()
+}
+
+// HasPendingWrites reports whether a write is in the open batch, or proposed and not applied.
+func (r *Replica) HasPendingWrites() bool { return len(r.writes.calls) > 0 }
+
+// AddStreamedPuts gives the puts an entry of their own, which is never encoded if it is staged. It follows a successful PrepareStreamAppend
+// on a replica without pending writes. TakeStreamAppend must follow with run.Batch.
+func (r *Replica) AddStreamedPuts(call *kv.Call, run *PutRun) {
+	run.Batch.SetHorizon(r.getBatchHorizon(call.DeduplicationTime))
+	r.addPendingPuts(call, run)
+}
+
+func (r *Replica) addPendingPuts(call *kv.Call, run *PutRun) {
+	for i, tag := range run.Tags {
+		write := &run.Batch.Writes[i]
+		r.load.recordOperations(run.Batch.GetKey(write), 1+EstimateExtraOperations(len(run.Batch.GetValue(write)), 0))
+		r.writes.calls = append(r.writes.calls, PendingWrite{Call: call, Tag: tag, DataSize: uint32(write.GetDataSize())})
 		if r.versions != nil {
-			call.SelectPut(put)
+			run.SelectPut(call, i)
 			r.updateVersions(call, 0)
 		}
 	}
-	writes.batchCount += len(puts)
-	r.scheduleBatch()
-	r.PrefetchAppend(len(writes.batch))
-	return true
+	r.writes.batchCount += len(run.Tags)
 }
 
 // takeCall returns a call whose completion answers write. That of a batched put has no key.

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"testing"
 
+	"github.com/curlew-grid/tierkv/internal/base/codec"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/routing/kvtest"
 )
@@ -16,9 +17,20 @@ func (h *fakeHost) proposePuts(change func(*kv.Request), keys ...string) kvtest.
 	if change != nil {
 		change(&batch.Call.Request)
 	}
-	if !h.ProposePuts(&batch.Call, batch.Puts) {
+	var bodies []byte
+	for _, put := range batch.Puts {
+		bodies = codec.AppendBytes(codec.AppendBytes(bodies, put.Key), put.Value)
+	}
+	run, reader := new(PutRun), codec.NewReader(bodies)
+	run.Batch.Reset(bodies)
+	for _, put := range batch.Puts {
+		run.Batch.ReadPut(kv.OperationID{Client: batch.Call.ID.Client, Sequence: put.Sequence}, batch.Call.DeduplicationTime, &reader)
+		run.Tags = append(run.Tags, put.Tag)
+	}
+	if !h.AdmitPuts(&batch.Call, run) {
 		return nil
 	}
+	h.BatchPuts(&batch.Call, run)
 	h.group.runUntilIdle()
 	return results
 }

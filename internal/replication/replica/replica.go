@@ -21,74 +21,77 @@ var InitialPosition = consensus.Position{Index: 10, Term: rangestate.InitialTerm
 // Replica is the local member of one range. Its host embeds it and does not copy it after Initialize.
 // The fields that a write touches are contiguous and hold their small arrays inline, because each further object costs a cache and TLB miss.
 type Replica struct {
-	host    Host
-	options *Options
-	pool    *consensus.BufferPool
-	rangeID keyspace.RangeID
-	id      keyspace.ReplicaID
-
+	// The fields from here to stage are those that a follower's append uses, together with the start of group.
+	host Host
 	// leader, term and isLeader are the group's status as of the last ProcessEvents.
-	leader   keyspace.ReplicaID
 	term     keyspace.Term
+	leader   keyspace.ReplicaID
+	id       keyspace.ReplicaID
 	isLeader bool
 	// isApplyPaused keeps the applied index still while a repair snapshot is fetched.
 	isApplyPaused bool
 	// isSuspended makes the replica ignore everything while it is being replaced or destroyed.
 	isSuspended bool
-	// writeHoldCount is the number of membership changes for which writes are refused.
-	writeHoldCount int32
-	isDamaged      bool
-	isConfirmed    bool
-	// isRemoved is set if the applied state lacks this replica.
-	isRemoved bool
-	// areMembersWitnessed is set if mustAbstain was false for the members of the applied state.
-	areMembersWitnessed bool
-	// groupNumber counts the times that group was reset.
-	groupNumber uint32
+	isConfirmed bool
 	// groupID is that of state. A replica without data answers with that of the last message.
 	groupID rangestate.GroupID
 	termGap termGap
-	// boundaryChange pauses apply until the split or merge is durable.
-	boundaryChange *BoundaryChange
 	// takeover is a leader's MessageTimeoutNow that the replica has not acted on yet.
 	takeover *consensus.Message
-	// writeHold is set on a leader for the instant of a named snapshot.
-	writeHold *writeHold
 	// replicatedIndex is an index that no member needs from the log any more.
 	replicatedIndex keyspace.LogIndex
 	// discardedIndex is where CompactAppliedLog last cut the log under the current leader.
 	discardedIndex keyspace.LogIndex
-	// firstPackedIndex is the first entry that a member lacked when the log was last packed.
-	firstPackedIndex keyspace.LogIndex
 	// persistedIndex ends the log that unappliedBytes counts.
 	persistedIndex keyspace.LogIndex
 	unappliedBytes int64
 	// lastCommandIndex is at least the index of every unapplied entry up to persistedIndex that is not a write batch.
 	lastCommandIndex keyspace.LogIndex
-
 	// state is nil until a split or snapshot supplies data. setState keeps scope and isRemoved in step with it.
-	state        *rangestate.State
-	applied      consensus.Position
-	stage        stagedLog
-	scope        rangestate.WriteScope
-	deduplicator rangestate.Deduplicator
-	// flushedBytes is the data of recent memtables, which the next will probably reach too.
-	flushedBytes    int64
-	memtables       memtableList
-	inlineMemtables [1]memtable
-	group           consensus.Core
+	state   *rangestate.State
+	applied consensus.Position
+	scope   rangestate.WriteScope
+	stage   stagedLog
 
-	// The fields from here to load are those that only a leader's events use.
-	writes          writePipeline
-	inlineProposals [4]proposal
-	inlineCalls     [4]PendingWrite
-	reads           readPipeline
-	latches         []*Latch
-	versions        *versioncache.Cache // nil until a newest-wins write
+	// The fields from here to inlineMemtables are those that apply and the other events use as well.
+	options *Options
+	pool    *consensus.BufferPool
+	rangeID keyspace.RangeID
+	// boundaryChange pauses apply until the split or merge is durable.
+	boundaryChange *BoundaryChange
+	// groupNumber counts the times that group was reset.
+	groupNumber uint32
+	isDamaged   bool
+	// isRemoved is set if the applied state lacks this replica.
+	isRemoved bool
+	// areMembersWitnessed is set if mustAbstain was false for the members of the applied state.
+	areMembersWitnessed bool
+	deduplicator        rangestate.Deduplicator
+	memtables           memtableList
+	inlineMemtables     [1]memtable
+	group               consensus.Core
+
+	// The fields from here to inlineProposals are those that only a leader's events use.
+	late lateResponse
+	// writeHold is set on a leader for the instant of a named snapshot.
+	writeHold *writeHold
+	// writeHoldCount is the number of membership changes for which writes are refused.
+	writeHoldCount int32
+	load           loadSampler
+	reads          readPipeline
+	latches        []*Latch
+	versions       *versioncache.Cache // nil until a newest-wins write
 	// deferredMembers are those whose probe waits for ResumeBacklog.
 	deferredMembers []keyspace.ReplicaID
-	load            loadSampler
-	heartbeat       heartbeatTimer
+	writes          writePipeline
+	inlineCalls     [4]PendingWrite
+	inlineProposals [4]proposal
+
+	// firstPackedIndex is the first entry that a member lacked when the log was last packed.
+	firstPackedIndex keyspace.LogIndex
+	// flushedBytes is the data of recent memtables, which the next will probably reach too.
+	flushedBytes int64
+	heartbeat    heartbeatTimer
 
 	hot HotTier
 	// additiveSince is the result of GetAdditiveSince.
@@ -205,7 +208,6 @@ func (r *Replica) HandleCall(call *kv.Call) {
 	case call.Kind.IsWrite():
 		r.load.recordOperations(call.Key, 1+EstimateExtraOperations(len(call.Value), 0))
 		r.handleWrite(call)
-		r.PrefetchAppend(len(r.writes.batch))
 	default:
 		if call.Kind != kv.KindRangeMethod {
 			r.load.recordOperations(call.Key, 1+EstimateExtraOperations(len(call.Value), 0))
@@ -222,6 +224,7 @@ func (r *Replica) ProcessEvents(scratch *Scratch) (needsApply bool) {
 		return false
 	}
 	if r.isLeader {
+		r.handleLateResponse()
 		r.proposeBatch()
 		r.startReadRound()
 	}
@@ -279,7 +282,7 @@ func (r *Replica) dispatchOutput(scratch *Scratch) {
 	if output.MustPersist {
 		r.host.Persist(output.HardState, output.Entries)
 		r.countPersisted(output.Entries)
-		r.creditBacklog(output.Entries)
+		r.creditBacklog(consensus.GetWireBytes(output.Entries))
 	}
 	for _, packed := range output.PackedAppends {
 		if r.admitBacklogAppend(packed.To, packed.WireBytes) {
@@ -335,7 +338,7 @@ func (r *Replica) abandonLeaderWork() {
 	r.abandonReads()
 	r.abandonLatches()
 	r.abandonWriteHold()
-	r.deferredMembers, r.hasSentBacklog = nil, false
+	r.deferredMembers, r.hasSentBacklog, r.late = nil, false, lateResponse{}
 }
 
 func (r *Replica) refuseCall(call *kv.Call, status kv.Status, message string) {

@@ -42,12 +42,12 @@ func (w *stagedWrite) getHorizon() kv.DeduplicationTime {
 // stagedLog holds the data of the group's staged entries. It is open only while the newest memtable is mutable, the scope
 // is the one that it was opened in, and every earlier entry is applied.
 type stagedLog struct {
-	records engine.RecordStage
-	// writes belong to entryCount entries, of which the oldest may be compacted. The first appliedCount writes are published.
+	// writes belong to entryCount entries. The first appliedCount writes are published.
 	writes                   []stagedWrite
 	entryCount, appliedCount int16
 	// delay is the number of entries to leave unstaged, so that a mix of kinds does not convert entries back and forth.
-	delay uint8
+	delay   uint8
+	records engine.RecordStage
 }
 
 var stagedWritePool bytepool.Sized[stagedWrite]
@@ -59,9 +59,9 @@ func (r *Replica) measureRecords(batch *rangestate.WriteBatch) (byteCount int) {
 	}
 	for i := range batch.Writes {
 		write := &batch.Writes[i]
-		size := engine.GetRecordSize(write.Key, write.Value)
+		size := engine.GetRecordSize(write.GetDataSize())
 		if write.Kind != rangestate.WritePut && write.Kind != rangestate.WriteDelete || size > engine.MaxStagedRecordSize ||
-			uint64(write.DeduplicationTime-batch.Horizon) > math.MaxUint32 || !r.scope.Span.Contains(write.Key) {
+			uint64(write.DeduplicationTime-batch.Horizon) > math.MaxUint32 || !r.scope.Span.Contains(batch.GetKey(write)) {
 			return 0
 		}
 		byteCount += size
@@ -113,8 +113,8 @@ func (r *Replica) stageBatch(batch *rangestate.WriteBatch) {
 	for i := range added {
 		write, staged := &batch.Writes[i], &added[i]
 		staged.id, staged.stamp, staged.horizonDistance = write.ID, write.DeduplicationTime, uint32(write.DeduplicationTime-batch.Horizon)
-		staged.recordSize, staged.entrySize = uint16(engine.GetRecordSize(write.Key, write.Value)), 0
-		stage.records.AddRecord(write.Key, write.Value, write.Kind == rangestate.WriteDelete)
+		staged.recordSize, staged.entrySize = uint16(engine.GetRecordSize(write.GetDataSize())), 0
+		stage.records.AddRecord(batch.GetKey(write), batch.GetValue(write), write.Kind == rangestate.WriteDelete)
 	}
 	added[len(added)-1].entrySize = uint16(batch.Size)
 	stage.entryCount++
@@ -151,7 +151,8 @@ func (r *Replica) applyStaged(scratch *Scratch) {
 func (r *Replica) trimStage() {
 	stage, keptCount := &r.stage, int16(r.group.CountStaged())
 	if keptCount == 0 {
-		stage.writes, stage.entryCount, stage.appliedCount = stage.writes[:0], 0, 0
+		stage.writes = stage.writes[:0]
+		stage.entryCount, stage.appliedCount = 0, 0
 		return
 	}
 	length := 0
@@ -160,7 +161,8 @@ func (r *Replica) trimStage() {
 			stage.entryCount--
 		}
 	}
-	stage.writes, stage.appliedCount = stage.writes[:copy(stage.writes, stage.writes[length:])], stage.appliedCount-int16(length)
+	stage.writes = stage.writes[:copy(stage.writes, stage.writes[length:])]
+	stage.appliedCount -= int16(length)
 }
 
 // closeStage makes all entries ordinary ones. It precedes any other change of the open memtable or of the scope.
@@ -181,14 +183,8 @@ func (s *stagedLog) discardEntries() {
 // entryStage implements consensus.EntryStage.
 type entryStage Replica
 
-func (r *entryStage) TakeEntries(count int, add func(data []byte)) {
-	writes := r.stage.writes
-	for skippedCount := int(r.stage.entryCount) - count; skippedCount > 0; writes = writes[1:] {
-		if writes[0].entrySize != 0 {
-			skippedCount--
-		}
-	}
-	byteCount := 0
+func (r *entryStage) TakeEntries(add func(data []byte)) {
+	writes, byteCount := r.stage.writes, 0
 	for i := range writes {
 		byteCount += int(writes[i].recordSize)
 	}

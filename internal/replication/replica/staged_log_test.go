@@ -24,7 +24,8 @@ type streamingGroup struct {
 	// responses holds, for each follower, the deliveries of its acknowledgements to the leader.
 	responses [2][]func()
 	// entries has the data of each streamed entry.
-	entries map[keyspace.LogIndex][]byte
+	entries    map[keyspace.LogIndex][]byte
+	lastAppend stream.Append
 }
 
 func runStreamingGroup(t *testing.T, test func(*streamingGroup)) {
@@ -48,25 +49,29 @@ func (g *streamingGroup) streamWrites(requests ...kv.Request) (calls []*kv.Call)
 		calls = append(calls, &kv.Call{Request: request, Response: kv.Response{Status: statusPending}})
 		g.a.HandleCall(calls[len(calls)-1])
 	}
-	var sent stream.ParsedAppend
-	if !g.a.PrepareStreamAppend(&sent, new(consensus.FollowerNodes), &Scratch{MayDeferApply: true}) {
+	var sent stream.Append
+	var batch rangestate.WriteBatch
+	if !g.a.PrepareStreamAppend(&sent, new(consensus.FollowerNodes)) {
 		g.t.Fatalf("the leader did not stream the entry after index %d", g.a.persistedIndex)
 	}
 	var encoder stream.Encoder
-	encoder.AddAppend(&sent.Append, &sent.Batch)
-	g.entries[sent.PreviousIndex+1] = bytes.Clone(sent.Data)
-	_, token := g.a.TakeStreamAppend(&sent.Append)
+	g.a.ParseOpenBatch(&batch)
+	encoder.AddAppend(&sent, &batch)
+	g.entries[sent.PreviousIndex+1] = bytes.Clone(g.a.writes.batch)
+	_, token := g.a.TakeStreamAppend(&sent, &batch, &Scratch{MayDeferApply: true})
 	g.a.MarkStreamSynced(token)
-	appends, err := new(stream.Decoder).ParseFrame(encoder.FinishFrame(nil))
+	g.lastAppend = sent
+	var decoder stream.Decoder
+	appends, err := decoder.ParseFrame(encoder.FinishFrame(nil))
 	if err != nil {
 		g.t.Fatal(err)
 	}
 	for index, h := range []*fakeHost{g.b, g.c} {
-		if _, isAccepted := h.AcceptStreamAppend(&appends[0], index, &Scratch{MayDeferApply: h != g.c}); !isAccepted {
+		if _, isAccepted := h.AcceptStreamAppend(&appends[0].Append, new(decoder.GetBatch(&appends[0])), index, &Scratch{MayDeferApply: h != g.c}); !isAccepted {
 			g.t.Fatalf("replica %d refused the entry after index %d", h.id, sent.PreviousIndex)
 		}
 		g.finishEvents(h)
-		g.responses[index] = append(g.responses[index], func() { g.a.HandleStreamAcknowledgement(&sent.Append, index) })
+		g.responses[index] = append(g.responses[index], func() { g.a.HandleStreamAcknowledgement(&sent, index) })
 	}
 	return calls
 }
@@ -225,11 +230,14 @@ func TestDeposedLeaderDropsStagedWrite(t *testing.T) {
 		g.stageWrites()
 		g.deliverResponses(0, 1)
 		g.a.HandleCall(&kv.Call{Request: g.newPut("key", "lost"), Response: kv.Response{Status: statusPending}})
-		var sent stream.ParsedAppend
-		if !g.a.PrepareStreamAppend(&sent, new(consensus.FollowerNodes), &Scratch{}) || g.a.Replica.group.CountStaged() != 1 {
-			t.Fatalf("the leader has %d staged entries, expected one in a frame", g.a.Replica.group.CountStaged())
+		var sent stream.Append
+		var batch rangestate.WriteBatch
+		if g.a.ParseOpenBatch(&batch); !g.a.PrepareStreamAppend(&sent, new(consensus.FollowerNodes)) {
+			t.Fatal("the leader cannot stream its batch")
 		}
-		g.a.TakeStreamAppend(&sent.Append)
+		if g.a.TakeStreamAppend(&sent, &batch, &Scratch{}); g.a.Replica.group.CountStaged() != 1 {
+			t.Fatalf("the leader has %d staged entries, expected 1", g.a.Replica.group.CountStaged())
+		}
 		g.replaceLeader(g.a, g.b)
 		if value, _ := g.a.searchMemtables([]byte("key")); string(value) != "old" || g.a.applied != g.b.applied {
 			t.Errorf("the former leader has the value %q at %v, expected the old one at %v", value, g.a.applied, g.b.applied)

@@ -3,38 +3,48 @@ package replica
 import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/stream"
 )
 
-// PrepareStreamAppend may precede ProcessEvents. It reports whether the replica is a leader whose only new entry is a write batch
-// that fits a frame, and then describes it in a and nodes. Unless TakeStreamAppend follows, ProcessEvents handles the entry.
-// The Data and the Batch of a are valid until the next event of a replica with the same pool.
-func (r *Replica) PrepareStreamAppend(a *stream.ParsedAppend, nodes *consensus.FollowerNodes, scratch *Scratch) bool {
-	writes := &r.writes
-	if !r.isLeader || writes.batchCount == 0 || r.isSuspended || len(writes.batch) > stream.MaxDataBytes {
+// HasStreamableBatch reports whether the replica has an open batch that fits a frame.
+func (r *Replica) HasStreamableBatch() bool {
+	return r.isLeader && r.writes.batchCount > 0 && len(r.writes.batch) <= stream.MaxDataBytes
+}
+
+// PrepareStreamAppend may precede ProcessEvents. It reports whether the replica is a leader whose next entry may go into a frame,
+// and then describes it in a and nodes, without its Data. Unless TakeStreamAppend follows, ProcessEvents handles the open batch.
+func (r *Replica) PrepareStreamAppend(a *stream.Append, nodes *consensus.FollowerNodes) bool {
+	if !r.isLeader || r.isSuspended {
 		return false
 	}
 	// Late acknowledgements have left this to the next event.
+	r.handleLateResponse()
 	r.compactReplicatedLog()
-	a.Data = writes.batch
-	a.Batch.Parse(a.Data)
-	if byteCount := r.admitToStage(&a.Batch, scratch); byteCount > 0 && r.group.CanProposeStaged() && r.ensureStage(byteCount) {
-		r.stageBatch(&a.Batch)
-		r.pool.Recycle(a.Data)
-		r.addBatchProposal(r.group.ProposeStaged())
-	} else if !r.proposeBatch() {
-		return false
-	}
 	a.RangeID, a.GroupID, a.ReplicatedIndex = r.rangeID, r.groupID, r.replicatedIndex
-	return r.group.PrepareStreamAppend(&a.StreamAppend, nodes) && a.Term == r.term && a.PreviousIndex >= r.persistedIndex
+	return r.group.CanProposeAfter(r.persistedIndex) && r.group.PrepareStreamAppend(r.persistedIndex, &a.StreamAppend, nodes) && a.Term == r.term
 }
 
-// TakeStreamAppend directly follows a successful PrepareStreamAppend. The host logs a with vote and sends it,
-// and after the sync passes token to MarkStreamSynced.
-func (r *Replica) TakeStreamAppend(a *stream.Append) (vote keyspace.ReplicaID, token SyncToken) {
-	vote, syncToken := r.group.TakeStreamAppend(&a.StreamAppend)
-	r.countStreamed(a.PreviousIndex+1, len(a.Data))
-	r.creditBacklog([]consensus.Entry{{Data: a.Data}})
+// ParseOpenBatch overwrites batch, which is valid until TakeStreamAppend.
+func (r *Replica) ParseOpenBatch(batch *rangestate.WriteBatch) { batch.Parse(r.writes.batch) }
+
+// TakeStreamAppend proposes the batch of ParseOpenBatch or AddStreamedPuts, after a successful PrepareStreamAppend and no other event.
+// The host logs a with vote and sends it, and after the sync passes token to MarkStreamSynced.
+func (r *Replica) TakeStreamAppend(a *stream.Append, batch *rangestate.WriteBatch, scratch *Scratch) (vote keyspace.ReplicaID, token SyncToken) {
+	if byteCount := r.admitToStage(batch, scratch); byteCount > 0 && r.ensureStage(byteCount) {
+		if r.stageBatch(batch); r.writes.batch != nil {
+			r.pool.Recycle(r.writes.batch)
+		}
+		r.addBatchProposal(r.group.ProposeStaged())
+	} else {
+		if r.writes.batch == nil {
+			r.writes.batch = batch.AppendEncoded(r.pool.Take(batch.Size))
+		}
+		r.proposeBatch()
+	}
+	vote, syncToken := r.group.TakeStreamAppend(&a.StreamAppend, batch.Size)
+	r.countStreamed(a.PreviousIndex+1, batch.Size)
+	r.creditBacklog(consensus.GetEntryWireBytes(batch.Size))
 	return vote, SyncToken{groupNumber: r.groupNumber, value: syncToken}
 }
 
@@ -78,10 +88,9 @@ func (r *Replica) isSteady(a *stream.Append) bool {
 }
 
 // AcceptStreamAppend is HandleMessage and most of ProcessEvents for a follower in steady state that has no unprocessed event.
-// The host has admitted the entry. It logs a with vote, calls FinishEvents, and acknowledges a after the sync.
+// batch stands for a.Data. The host has admitted the entry. It logs a with vote, calls FinishEvents, and acknowledges a after the sync.
 // A refusal has no effect, and the host passes the append to HandleMessage.
-func (r *Replica) AcceptStreamAppend(parsed *stream.ParsedAppend, followerIndex int, scratch *Scratch) (vote keyspace.ReplicaID, isAccepted bool) {
-	a, batch := &parsed.Append, &parsed.Batch
+func (r *Replica) AcceptStreamAppend(a *stream.Append, batch *rangestate.WriteBatch, followerIndex int, scratch *Scratch) (vote keyspace.ReplicaID, isAccepted bool) {
 	if !r.isSteady(a) || a.PreviousIndex < r.persistedIndex || r.mustAbstain() {
 		return 0, false
 	}

@@ -172,11 +172,12 @@ func (r *Replica) addToBatch(call *kv.Call, kind rangestate.WriteKind, skipped k
 	if kind == rangestate.WritePut || kind == rangestate.WriteAtomic {
 		write.Value = call.Value
 	}
-	if !r.reserveBatchSpace(writeOverheadBytes+len(write.Key)+len(write.Value), call.DeduplicationTime) {
+	size := writeOverheadBytes + len(write.Key) + len(write.Value)
+	if !r.host.AdmitProposal(int64(size)) {
 		r.refuseCall(call, kv.StatusRetry, "the node is waiting for flushes and evictions to free disk space")
 		return
 	}
-	if kind == rangestate.WriteAtomic {
+	if r.growBatch(size, call.DeduplicationTime); kind == rangestate.WriteAtomic {
 		writes.batch = rangestate.AppendAtomicWrite(writes.batch, &call.Request, skipped)
 	} else {
 		writes.batch = rangestate.AppendWrite(writes.batch, write)
@@ -192,19 +193,20 @@ func (r *Replica) addToBatch(call *kv.Call, kind rangestate.WriteKind, skipped k
 	r.scheduleBatch()
 }
 
-// reserveBatchSpace prepares the open batch for size bytes of writes with the given stamp, if the node has space for them.
-func (r *Replica) reserveBatchSpace(size int, stamp kv.DeduplicationTime) bool {
-	if !r.host.AdmitProposal(int64(size)) {
-		return false
-	}
+// growBatch prepares the open batch for size bytes of writes with the given stamp.
+func (r *Replica) growBatch(size int, stamp kv.DeduplicationTime) {
 	writes := &r.writes
 	if writes.batch = r.pool.Grow(writes.batch, size); writes.batchCount == 0 {
-		// A late retry is admitted while the range still has its record, so its own entry must not expire it.
-		writes.batch = rangestate.BeginWriteBatch(writes.batch, min(r.getNextHorizon(), stamp))
+		writes.batch = rangestate.BeginWriteBatch(writes.batch, r.getBatchHorizon(stamp))
 	} else {
 		writes.batch = rangestate.LimitBatchHorizon(writes.batch, stamp)
 	}
-	return true
+}
+
+// getBatchHorizon returns the horizon of a batch whose first write has stamp.
+// A late retry is admitted while the range still has its record, so its own entry must not expire it.
+func (r *Replica) getBatchHorizon(stamp kv.DeduplicationTime) kv.DeduplicationTime {
+	return min(r.getNextHorizon(), stamp)
 }
 
 // scheduleBatch follows the addition of writes to the open batch.
@@ -212,6 +214,7 @@ func (r *Replica) scheduleBatch() {
 	if len(r.writes.batch) >= maxBatchBytes {
 		r.proposeBatch()
 	}
+	r.PrefetchAppend(len(r.writes.batch))
 	r.host.ScheduleProcessing()
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/bytepool"
 	"github.com/curlew-grid/tierkv/internal/base/codec"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 )
@@ -44,10 +45,13 @@ type Append struct {
 	consensus.StreamAppend
 }
 
-// ParsedAppend is an Append that has a Batch instead of its Data.
+// ParsedAppend is an Append whose batch is in a Decoder.
 type ParsedAppend struct {
 	Append
-	Batch rangestate.WriteBatch
+	// DataSize is the length of Data, even before EncodeData.
+	DataSize                       int
+	horizon                        kv.DeduplicationTime
+	firstWriteIndex, endWriteIndex int32
 }
 
 // members holds the fields that most appends of a frame share.
@@ -70,12 +74,12 @@ type Encoder struct {
 	state           frameState
 }
 
-// HasCapacity reports whether the frame can take a, whose data is at most MaxDataBytes.
-func (e *Encoder) HasCapacity(a *Append) bool {
-	return len(e.headers) == 0 || len(e.bodies)+len(a.Data) <= fullFrameBytes
+// HasCapacity reports whether the frame can take an append with dataSize bytes, which are at most MaxDataBytes.
+func (e *Encoder) HasCapacity(dataSize int) bool {
+	return len(e.headers) == 0 || len(e.bodies)+dataSize <= fullFrameBytes
 }
 
-// AddAppend copies a into the frame. batch is its parsed Data.
+// AddAppend copies a into the frame. batch stands for its Data.
 func (e *Encoder) AddAppend(a *Append, batch *rangestate.WriteBatch) {
 	commitDistance, replicatedDistance := uint64(a.PreviousIndex-a.Commit), uint64(a.PreviousIndex-a.ReplicatedIndex)
 	flags := byte(min(commitDistance, longDistance)<<commitShift | min(replicatedDistance, longDistance)<<replicatedShift)
@@ -89,7 +93,7 @@ func (e *Encoder) AddAppend(a *Append, batch *rangestate.WriteBatch) {
 	if a.GroupID != e.state.groupID {
 		headers, flags, e.state.groupID = binary.LittleEndian.AppendUint32(headers, uint32(a.GroupID)), flags|hasGroupFlag, a.GroupID
 	}
-	if current := &e.state.members; a.Term != current.term || a.Leader != current.leader || a.Followers != current.followers {
+	if current := &e.state.members; a.Term != current.term || a.Leader != current.leader || !consensus.AreEqualIDs(&a.Followers, &current.followers) {
 		*current = members{a.Term, a.Leader, a.Followers}
 		headers, flags = appendMembers(headers, current), flags|hasMembersFlag
 	}
@@ -131,14 +135,19 @@ func (d *Decoder) DecodeFrame(frame []byte) ([]ParsedAppend, error) {
 	return appends, err
 }
 
+// GetBatch returns the batch of an append of the last frame.
+func (d *Decoder) GetBatch(a *ParsedAppend) rangestate.WriteBatch {
+	return rangestate.WriteBatch{Horizon: a.horizon, Size: a.DataSize, Writes: d.writes[a.firstWriteIndex:a.endWriteIndex], Source: d.bodies}
+}
+
 // EncodeData sets the Data of an append of the last frame.
 func (d *Decoder) EncodeData(a *ParsedAppend) {
-	offset := len(d.batches)
-	d.batches = a.Batch.AppendEncoded(d.batches)
+	offset, batch := len(d.batches), d.GetBatch(a)
+	d.batches = batch.AppendEncoded(d.batches)
 	a.Data = slices.Clip(d.batches[offset:])
 }
 
-// ParseFrame returns the appends of a compressed frame, which are valid until the next call. An error wraps codec.ErrCorrupt.
+// ParseFrame returns the appends of a compressed frame, which are valid until the next call. Their Data is arbitrary. An error wraps codec.ErrCorrupt.
 func (d *Decoder) ParseFrame(frame []byte) ([]ParsedAppend, error) {
 	reader := codec.NewReader(frame)
 	headers := codec.NewReader(reader.ReadBytes())
@@ -155,7 +164,9 @@ func (d *Decoder) ParseFrame(frame []byte) ([]ParsedAppend, error) {
 		appends = slices.Grow(appends, 1)[:len(appends)+1]
 		a := &appends[len(appends)-1]
 		state.readHeader(&headers, &a.Append)
-		a.Data, writes = nil, state.columns.ReadBatch(&a.Batch, writes, &headers, &bodies)
+		a.firstWriteIndex = int32(len(writes))
+		a.horizon, a.DataSize = state.columns.ReadBatch(&writes, &headers, &bodies)
+		a.endWriteIndex = int32(len(writes))
 	}
 	if d.appends, d.writes, d.batches = appends, writes, d.batches[:0]; bodies.HasMore() {
 		bodies.MarkCorrupt()

@@ -126,11 +126,11 @@ type Memtable struct {
 	dataBytes     int64
 	chunkBytes    int64
 	expectedBytes int64
+	hasOpenStage  bool
+	generation    keyspace.Generation
 	indexed       arenaPosition
 	slots         []uint64
 	usedSlots     int
-	hasOpenStage  bool
-	generation    keyspace.Generation
 	oldestWriteAt int64
 	// deletions numbers each range deletion with the location that follows all earlier records.
 	deletions deletion.Map
@@ -171,6 +171,14 @@ func (m *Memtable) Prefetch(recordCount int) {
 	prefetch.LoadSpare(m.openChunk, uintptr(recordCount)*typicalRecordSize)
 }
 
+// PrefetchCounts starts loading the fields that a write uses.
+func (m *Memtable) PrefetchCounts() {
+	// An implicit nil check would load m, and wait for it.
+	if m != nil {
+		prefetch.LoadInterval(prefetch.NewInterval(&m.arena, &m.indexed.recordCount))
+	}
+}
+
 // Put copies key and value into the memtable.
 func (m *Memtable) Put(key, value []byte) { m.appendRecord(key, value, uint32(len(value))) }
 
@@ -190,7 +198,7 @@ func (m *Memtable) appendRecord(key, value []byte, valueLength uint32) {
 		panic(fmt.Sprintf("memtable key of %d bytes exceeds the limit of %d", len(key), math.MaxUint16))
 	}
 	m.requireClosedStage()
-	size := GetRecordSize(key, value)
+	size := GetRecordSize(len(key) + len(value))
 	if len(m.openChunk)+size > min(cap(m.openChunk), maxChunkSize) {
 		m.startChunk(size)
 	}

@@ -15,17 +15,17 @@ const (
 	MaxStagedRecordSize = MaxStagedBytes / minRecordsPerChunk
 )
 
-// GetRecordSize returns the memory that a write takes in a memtable's chunk.
-func GetRecordSize(key, value []byte) int { return recordHeaderSize + len(key) + len(value) }
+// GetRecordSize returns the memory that a write takes in a memtable's chunk, if its key and value have dataSize bytes.
+func GetRecordSize(dataSize int) int { return recordHeaderSize + dataSize }
 
 // RecordStage writes records to their final location, after the last record of a memtable. No reader sees a record
 // before PublishRecord. Adding one does not touch the Memtable value. The zero value is closed.
 type RecordStage struct {
+	memtable *Memtable
 	// tail takes the next record.
 	tail []byte
 	// previous is the memtable's open chunk with its staged records if tail is a further chunk, and otherwise nil.
 	previous []byte
-	memtable *Memtable
 }
 
 // Open starts staging for a memtable that has a record. Until Close, its owner calls neither Put, Delete nor Release.
@@ -62,11 +62,13 @@ func (s *RecordStage) HasCapacity(byteCount int) bool {
 }
 
 // Prefetch starts loading the memory of the next byteCount bytes.
-func (s *RecordStage) Prefetch(byteCount int) { prefetch.LoadSpare(s.tail, uintptr(byteCount)) }
+func (s *RecordStage) Prefetch(byteCount int) {
+	prefetch.AcquireSlice(s.tail[len(s.tail):min(len(s.tail)+byteCount, cap(s.tail))])
+}
 
 // AddRecord stages a write of at most MaxStagedRecordSize that HasCapacity has admitted. A tombstone has no value.
 func (s *RecordStage) AddRecord(key, value []byte, isTombstone bool) {
-	size := GetRecordSize(key, value)
+	size := GetRecordSize(len(key) + len(value))
 	if !s.hasTailSpace(size) {
 		s.previous, s.tail = s.tail, takePooledChunk(max(s.memtable.dataBytes, s.memtable.expectedBytes, 3*MaxStagedBytes), size)
 	}
@@ -115,7 +117,7 @@ func (s *RecordStage) ListRecords(byteCount int) iter.Seq[StagedRecord] {
 		for _, chunk := range slices.Backward(chunks) {
 			for offset < len(chunk) {
 				key, value, isTombstone := parseRecord(chunk[offset:])
-				if offset += GetRecordSize(key, value); !yield(StagedRecord{key, value, isTombstone}) {
+				if offset += GetRecordSize(len(key) + len(value)); !yield(StagedRecord{key, value, isTombstone}) {
 					return
 				}
 			}
