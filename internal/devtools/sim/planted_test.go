@@ -173,6 +173,9 @@ var plantedBugs = []struct {
 	{"atomic write ignores the latches of its other keys", []sourceEdit{
 		{"replication/replica/atomic.go", "indexes = append(indexes, index)", "_ = index"},
 	}},
+	{"atomic write does not retake a key that it has yielded", []sourceEdit{
+		{"replication/replica/latch_group.go", "status.hasYieldedKey, status.hasBlockedKey = true, status.hasBlockedKey || held != nil && !held.isYielding()", "continue"},
+	}},
 	{"version cache survives an unconditional write", []sourceEdit{
 		{"replication/replica/versions.go", "r.versions.RemoveKey(cursor.Key)", ""},
 	}},

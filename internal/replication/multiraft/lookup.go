@@ -2,12 +2,22 @@ package multiraft
 
 import (
 	"errors"
+	"sync"
 	"sync/atomic"
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
 	"github.com/curlew-grid/tierkv/internal/routing/responsebudget"
 	"github.com/curlew-grid/tierkv/internal/storage/table"
+)
+
+const (
+	// memoryPerLookupTask is the part of the memory limit for each task of one kind, whose stack takes up to a sixteenth of that.
+	memoryPerLookupTask = 512 << 10
+	// queuedLookupFactor is how many times more latches than tasks the writes that avoid the bucket may have.
+	queuedLookupFactor = 32
+	minLookupTaskCount = 128
 )
 
 // lookupBudget bounds the lookups of conditional writes.
@@ -18,10 +28,62 @@ type lookupBudget struct {
 	coldCallBytes atomic.Int64
 	// waiterBytes is the part for calls that wait for the lookup of another.
 	waiterBytes atomic.Int64
+	// maxTaskCount bounds coldLatchCount, and with it the tasks that may wait for the bucket. It also bounds hotTaskCount.
+	maxTaskCount                  int64
+	coldLatchCount, hotLatchCount atomic.Int64
+
+	mutex        sync.Mutex
+	hotTaskCount int64
+	queuedStarts []func()
 }
 
 func newLookupBudget(options *Options) *lookupBudget {
-	return &lookupBudget{values: responsebudget.New(options.Scheduler, options.MemoryLimit).OpenAccount(nil)}
+	return &lookupBudget{
+		values:       responsebudget.New(options.Scheduler, options.MemoryLimit).OpenAccount(nil),
+		maxTaskCount: min(max(options.MemoryLimit/memoryPerLookupTask, minLookupTaskCount), nodeapi.MaxActiveReadCount/4),
+	}
+}
+
+func (s *hostedReplica) HasLatchCapacity(avoidsBucket bool) bool {
+	b := s.worker.manager.lookups
+	if avoidsBucket {
+		return b.hotLatchCount.Load() < queuedLookupFactor*b.maxTaskCount
+	}
+	return b.coldLatchCount.Load() < b.maxTaskCount
+}
+
+func (s *hostedReplica) AddLatchCount(delta int, avoidsBucket bool) {
+	if b := s.worker.manager.lookups; avoidsBucket {
+		b.hotLatchCount.Add(int64(delta))
+	} else {
+		b.coldLatchCount.Add(int64(delta))
+	}
+}
+
+// startHotTask calls start now, or in a later finishHotTask.
+func (b *lookupBudget) startHotTask(start func()) {
+	b.mutex.Lock()
+	if b.hotTaskCount == b.maxTaskCount {
+		b.queuedStarts = append(b.queuedStarts, start)
+		b.mutex.Unlock()
+		return
+	}
+	b.hotTaskCount++
+	b.mutex.Unlock()
+	start()
+}
+
+func (b *lookupBudget) finishHotTask() {
+	b.mutex.Lock()
+	if len(b.queuedStarts) == 0 {
+		b.hotTaskCount--
+		b.mutex.Unlock()
+		return
+	}
+	start := b.queuedStarts[0]
+	b.queuedStarts[0], b.queuedStarts = nil, b.queuedStarts[1:]
+	b.mutex.Unlock()
+	start()
 }
 
 // lookupMemory is the kv.ResponseMemory of one lookup. It also keeps writes that wait for the bucket from filling the
@@ -76,9 +138,11 @@ func (s *hostedReplica) StartLookup(latch *replica.Latch, view replica.View) (ad
 	finishLookup := func(lookup kv.Response) {
 		s.runWithReplica(func(r *replica.Replica) { r.FinishLookup(latch, lookup) })
 		m.lookups.waiterBytes.Add(-memory.waiterBytes)
-		memory.Release()
+		if memory.Release(); avoidsBucket {
+			m.lookups.finishHotTask()
+		}
 	}
-	s.newReadTask(view).startRead(finishLookup, func() (kv.Response, error) {
+	readValue := func() (kv.Response, error) {
 		for deadline := m.getDeadline(responsebudget.QueueTimeout); ; {
 			response, err := m.getRangeReader().GetValue(view, latch.GetKey(), memory, avoidsBucket)
 			if avoidsBucket && response.IsCold && errors.Is(err, table.ErrNotAdmitted) {
@@ -89,7 +153,12 @@ func (s *hostedReplica) StartLookup(latch *replica.Latch, view replica.View) (ad
 				return response, err
 			}
 		}
-	})
+	}
+	if start := func() { s.newReadTask(view).startRead(finishLookup, readValue) }; avoidsBucket {
+		m.lookups.startHotTask(start)
+	} else {
+		start()
+	}
 	return memory.admitWaiter
 }
 

@@ -52,7 +52,7 @@ func (r *Replica) findBlockingLatch(call *kv.Call) *Latch {
 	}
 	cursor := call.OpenMutations()
 	for cursor.Next() {
-		if latch := r.findLatch(cursor.Key); latch != nil && (cursor.Condition != kv.ConditionNone || latch.isOvertaken) {
+		if latch := r.findLatch(cursor.Key); latch != nil && !latch.isYielding() && (cursor.Condition != kv.ConditionNone || latch.isOvertaken) {
 			return latch
 		}
 	}
@@ -63,10 +63,15 @@ func (r *Replica) findBlockingLatch(call *kv.Call) *Latch {
 func (r *Replica) handleCheckedWrite(call *kv.Call) {
 	if latch := r.findBlockingLatch(call); latch != nil {
 		r.addWaiter(latch, call)
-	} else if failed, isDecided := r.decideFromVersions(call); isDecided {
+		return
+	}
+	r.releaseYieldingLatches(call)
+	if failed, isDecided := r.decideFromVersions(call); isDecided {
 		r.logOutcome(call, failed)
+	} else if r.host.HasLatchCapacity(call.AvoidsBucket) {
+		r.acquireLatches(call, nil)
 	} else {
-		r.acquireLatches(call)
+		r.refuseCall(call, kv.StatusRetry, "too many conditional writes are waiting for their lookups")
 	}
 }
 
@@ -84,36 +89,5 @@ func (r *Replica) overtakeLatches(call *kv.Call) {
 		r.proposeBatch()
 		r.latches[index].isOvertaken = true
 		r.restartLatch(index)
-	}
-}
-
-// finishSharedLookup is FinishLookup for an atomic write that holds several latches. It keeps them all until the last lookup ends.
-func (r *Replica) finishSharedLookup(latch *Latch, lookup *kv.Response) {
-	call := latch.call
-	if isLookupComplete(lookup) {
-		latch.failed, latch.isEvaluated = evaluateConditions(call, latch.key, lookup), true
-	}
-	var failed kv.MutationSet
-	cursor := call.OpenMutations()
-	for cursor.Next() {
-		if cursor.Condition != kv.ConditionNone {
-			held := r.findLatch(cursor.Key)
-			if failed |= held.failed; !held.isEvaluated && latch.isEvaluated {
-				return
-			}
-		}
-	}
-	var waiters []*kv.Call
-	for cursor = call.OpenMutations(); cursor.Next(); {
-		if index, isFound := r.findLatchIndex(cursor.Key); isFound && r.latches[index].call == call {
-			waiters = append(waiters, r.latches[index].waiters...)
-			r.releaseLatch(index)
-		}
-	}
-	if !r.refuseAfterLookup(call, lookup) {
-		r.logOutcome(call, failed)
-	}
-	for _, waiter := range waiters {
-		r.HandleCall(waiter)
 	}
 }

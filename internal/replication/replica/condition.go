@@ -26,6 +26,14 @@ type Latch struct {
 	// isEvaluated is set while an atomic write waits for the lookups of its other keys. failed is the result for this one.
 	isEvaluated bool
 	failed      kv.MutationSet
+	// avoidsBucket is that of call, which may be reused before the host learns of the release.
+	avoidsBucket bool
+	// isRetaken is set if the write has yielded this key once, and so never does again.
+	isRetaken bool
+	// isInTables is set while group counts the lookup.
+	isInTables bool
+	// group is nil unless call has conditions on several keys.
+	group *latchGroup
 }
 
 // GetKey returns the key to look up.
@@ -49,20 +57,31 @@ func (r *Replica) findLatch(key []byte) *Latch {
 }
 
 // acquireLatches latches all keys on which call has a condition at once, so writes cannot deadlock.
-func (r *Replica) acquireLatches(call *kv.Call) {
+// A group that is not nil holds some of them already.
+func (r *Replica) acquireLatches(call *kv.Call, group *latchGroup) {
 	r.proposeBatch()
+	isRetaken, count := group != nil, 0
+	if !isRetaken && call.Kind == kv.KindAtomic && countConditions(call) > 1 {
+		group = new(latchGroup)
+	}
 	cursor := call.OpenMutations()
 	for cursor.Next() {
 		if index, isFound := r.findLatchIndex(cursor.Key); !isFound && cursor.Condition != kv.ConditionNone {
 			// The key is copied because the lookup may outlive the call.
-			latch := &Latch{call: call, key: bytes.Clone(cursor.Key), barrier: r.group.GetStatus().LastIndex}
-			r.latches = slices.Insert(r.latches, index, latch)
+			r.latches = slices.Insert(r.latches, index, &Latch{
+				call: call, key: bytes.Clone(cursor.Key), barrier: r.group.GetStatus().LastIndex, avoidsBucket: call.AvoidsBucket, isRetaken: isRetaken, group: group,
+			})
+			count++
 		}
 	}
+	r.host.AddLatchCount(count, call.AvoidsBucket)
 	r.host.ScheduleProcessing()
 }
 
-func (r *Replica) releaseLatch(index int) { r.latches = slices.Delete(r.latches, index, index+1) }
+func (r *Replica) releaseLatch(index int) {
+	r.host.AddLatchCount(-1, r.latches[index].avoidsBucket)
+	r.latches = slices.Delete(r.latches, index, index+1)
+}
 
 func (r *Replica) addWaiter(latch *Latch, call *kv.Call) {
 	switch {
@@ -91,21 +110,23 @@ func (r *Replica) bypassLatch(latch *Latch, call *kv.Call) {
 // restartLatch repeats a latch's lookup after the end of the log. FinishLookup ignores the result for the replaced latch.
 func (r *Replica) restartLatch(index int) {
 	latch := r.latches[index]
+	latch.endTableLookup()
 	r.latches[index] = &Latch{
 		call: latch.call, key: latch.key, barrier: r.group.GetStatus().LastIndex, isOvertaken: latch.isOvertaken, waiters: latch.waiters,
+		avoidsBucket: latch.avoidsBucket, isRetaken: latch.isRetaken, group: latch.group,
 	}
 }
 
 func (r *Replica) startLookups() {
 	var due []*Latch
 	for _, latch := range r.latches {
-		if !latch.isLookingUp && latch.barrier <= r.applied.Index && r.writeHold == nil {
+		if !latch.isLookingUp && !latch.isQueued() && latch.barrier <= r.applied.Index && r.writeHold == nil {
 			due = append(due, latch)
 		}
 	}
 	for _, latch := range due {
-		if r.findLatch(latch.key) != latch {
-			// An atomic write that an earlier lookup released has restarted it.
+		if latch.isQueued() || r.findLatch(latch.key) != latch {
+			// An earlier lookup has filled its group, or has released an atomic write that restarted it.
 			continue
 		}
 		latch.isLookingUp = true
@@ -113,12 +134,14 @@ func (r *Replica) startLookups() {
 			r.FinishLookup(latch, NewGetResponse(value, presence))
 		} else {
 			waiters := latch.waiters
+			latch.beginTableLookup()
 			latch.waiters, latch.admitWaiter = nil, r.host.StartLookup(latch, r.AcquireTables())
 			for _, call := range waiters {
 				r.addWaiter(latch, call)
 			}
 		}
 	}
+	r.resumeWaitersOfYieldingLatches()
 }
 
 // FinishLookup proposes the outcomes of a latch's writes. lookup is the response to a get of the latch's key.
@@ -135,7 +158,7 @@ func (r *Replica) FinishLookup(latch *Latch, lookup kv.Response) {
 		r.restartLatch(index)
 		return
 	}
-	if isLookupComplete(&lookup) {
+	if latch.endTableLookup(); isLookupComplete(&lookup) {
 		r.storeVersion(latch, &lookup)
 	}
 	if hasOtherConditionalKey(latch.call, latch.key) {
@@ -250,6 +273,7 @@ func (r *Replica) abandonLatches() {
 	r.DropVersions()
 	refused := map[*kv.Call]bool{}
 	for _, latch := range r.latches {
+		r.host.AddLatchCount(-1, latch.avoidsBucket)
 		for _, call := range latch.listCalls() {
 			// An atomic write can hold several latches.
 			if !refused[call] {

@@ -376,6 +376,10 @@ func (a hostAdapter) StartLookup(latch *Latch, view View) func(*kv.Call) bool {
 	return func(*kv.Call) bool { return true }
 }
 
+func (hostAdapter) HasLatchCapacity(bool) bool { return true }
+
+func (hostAdapter) AddLatchCount(int, bool) {}
+
 func (a hostAdapter) StartRaftSnapshot(to keyspace.Replica) {
 	a.h.snapshotTargets = append(a.h.snapshotTargets, to)
 }

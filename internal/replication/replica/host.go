@@ -129,6 +129,10 @@ type TaskStarter interface {
 	// StartLookup reads the latch's key from view, releases view and calls FinishLookup.
 	// Until then, a write may wait for the latch only if admitWaiter accepts it.
 	StartLookup(latch *Latch, view View) (admitWaiter func(*kv.Call) bool)
+	// HasLatchCapacity reports whether a write may take latches. Those of writes that may wait for the bucket have a budget of their own.
+	HasLatchCapacity(avoidsBucket bool) bool
+	// AddLatchCount charges that budget.
+	AddLatchCount(delta int, avoidsBucket bool)
 	// StartMethod runs a range method.
 	StartMethod(call *kv.Call, state *rangestate.State)
 	// StartDigest handles a ComputeDigest entry, and releases view.

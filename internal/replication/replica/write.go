@@ -66,7 +66,7 @@ func (r *Replica) handleWrite(call *kv.Call) {
 		r.proposeDeleteRange(call)
 	} else if call.Condition != kv.ConditionNone || call.Kind == kv.KindAtomic {
 		r.handleCheckedWrite(call)
-	} else if latch := r.findLatch(call.Key); latch != nil && !latch.isOvertaken {
+	} else if latch := r.findUnyieldingLatch(call.Key); latch != nil && !latch.isOvertaken {
 		r.bypassLatch(latch, call)
 	} else if latch != nil {
 		r.addWaiter(latch, call)
