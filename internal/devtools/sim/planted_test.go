@@ -61,7 +61,7 @@ var plantedBugs = []struct {
 		{"replication/replica/put_batch.go", "r.host.RedirectCall(r.host.DetachPut(write, []byte(r.state.Descriptor.Span.End)))", "r.host.AcknowledgePut(write)"},
 	}},
 	{"propose a batched put of a latched key", []sourceEdit{
-		{"replication/replica/put_batch.go", "r.findLatch(call.Key) != nil", "false"},
+		{"replication/replica/put_batch.go", "r.findLatch(key) != nil", "false"},
 	}},
 	{"give a batch's puts one ID", []sourceEdit{
 		{"base/kv/wire_compact.go", "c.nextID.Sequence++", ""},
