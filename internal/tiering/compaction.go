@@ -173,8 +173,9 @@ func (c *compactor) advanceSweeps(leaders []nodeapi.ReplicaStatus) (isSwept []bo
 func (c *compactor) runCompactions(tasks []*task) {
 	var references []manifest.Reference
 	sources := make([]runSource, len(tasks))
+	yielder := c.Scheduler.NewYielder()
 	for i, t := range tasks {
-		if t.plan.isJoin {
+		if yielder.YieldIfDue(); t.plan.isJoin {
 			t.command, t.err = newJoinCommand(t.state, t.plan), nil
 		} else if sources[i], t.err = c.prepareStep(t); t.err == nil {
 			references = append(references, slices.Concat(sources[i].replaced...)...)

@@ -88,7 +88,9 @@ func (u *uploader) runUploads(tasks []*task) {
 	views, acquireErr := u.Host.AcquireSealed(rangeIDs)
 	viewByRange := make(map[keyspace.RangeID]nodeapi.View, len(views))
 	descriptors := make([]*keyspace.Descriptor, len(views))
+	yielder := u.Scheduler.NewYielder()
 	for i, view := range views {
+		yielder.YieldIfDue()
 		// An upload can wait long for the bucket, and must not keep evicted tables on the disk meanwhile.
 		pending := u.Engine.NewVersion(hotlist.SelectPending(view.Hot.GetReferences(), view.State.ListUploadPairs()))
 		viewByRange[view.State.Descriptor.ID] = nodeapi.View{State: view.State, Hot: pending.AttachDeletions(view.Hot.GetDeletions())}

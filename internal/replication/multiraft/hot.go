@@ -56,6 +56,7 @@ func (m *Manager) editHotLists(hostedReplicas []*hostedReplica, edit func(s *hos
 		for i, s := range locked {
 			s.releaseCheckpointLock()
 			releaseVersions(previous[i], installed[i].Version)
+			yielder.YieldIfDue()
 		}
 	}
 	return allBusy

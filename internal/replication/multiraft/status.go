@@ -49,7 +49,11 @@ func (m *Manager) listStatuses(includesFollowers bool) []nodeapi.ReplicaStatus {
 	slices.SortFunc(keys, func(a, b statusSortKey) int { return cmp.Compare(a.rangeID, b.rangeID) })
 	statuses, pressuredNodes := nodeapi.StatusPool.Take(len(keys))[:len(keys)], m.listPressuredNodes()
 	hasColdPeers, goneNodes := m.hasColdPeers(), m.listGoneNodes()
+	yielder := m.Scheduler.NewYielder()
 	for i, key := range keys {
+		if i%chunkLength == 0 {
+			yielder.YieldIfDue()
+		}
 		statuses[i] = unsorted[key.index]
 		statuses[i].HasLargeDeletionMap = m.exceedsRewriteThreshold(statuses[i].State.Manifest.Deletions)
 		statuses[i].HasDiskPressure = leadsWithMemberOn(&statuses[i], pressuredNodes)

@@ -111,8 +111,9 @@ func (r *Reader) selectCache(isMetadata bool) *blockcache.Cache {
 func (r *Reader) handleCopy(request copyRequest) (copiedValues, error) {
 	buffer := blockBuffers.Get().(*[]byte)
 	defer blockBuffers.Put(buffer)
-	values, size := make([][]byte, len(request.Keys)), 0
+	values, size, yielder := make([][]byte, len(request.Keys)), 0, r.services.Scheduler.NewYielder()
 	for i, key := range request.Keys {
+		yielder.YieldIfDue()
 		value, _ := r.selectCache(request.IsMetadata).GetInto(key, buffer)
 		if size += len(value); size > maxCopySize {
 			break
@@ -143,8 +144,9 @@ func (r *Reader) copyExtents(nodeID keyspace.NodeID, isMetadata bool, extents []
 			r.services.Logger.Debug("copy from a peer's cold cache failed", "node", nodeID, "error", err)
 			break
 		}
+		yielder := r.services.Scheduler.NewYielder()
 		for i, value := range values {
-			if extents[i].hasContent(value) {
+			if yielder.YieldIfDue(); extents[i].hasContent(value) {
 				r.selectCache(isMetadata).Put(extents[i].Key, value)
 				copiedCount, copiedBytes = copiedCount+1, copiedBytes+extents[i].Length
 			}

@@ -122,7 +122,9 @@ func (w *metadataWarmer) runRound() {
 	if roundBytes >= maxRoundBytes {
 		w.skipCount = 0
 	}
+	yielder := r.services.Scheduler.NewYielder()
 	for rangeID, attempted := range attempts {
+		yielder.YieldIfDue()
 		switch missingCount := len(slices.DeleteFunc(attempted, r.hasLocalMetadata)); missingCount {
 		case 0:
 			w.ranges[rangeID].attemptCount = 0
@@ -175,7 +177,9 @@ func (w *metadataWarmer) updateRanges(replicas []nodeapi.ReplicaStatus, limit in
 	if len(previous) > len(replicas) {
 		w.ranges = make(map[keyspace.RangeID]*rangeCacheState, len(replicas))
 	}
+	yielder := w.reader.services.Scheduler.NewYielder()
 	for i := range replicas {
+		yielder.YieldIfDue()
 		state := replicas[i].State
 		cacheState := previous[state.Descriptor.ID]
 		if cacheState == nil {

@@ -90,7 +90,8 @@ func (g *evictionGuard) selectHeldEvictions(cause nodeapi.EvictionCause, evictio
 		return slices.Repeat([]bool{true}, len(evictions))
 	}
 	isByAge, isCompared, deadline := cause == nodeapi.EvictionByAge, g.Objects.IsBucketCompared(), g.Scheduler.Now().Add(presenceTimeout)
-	objects, required := listRequiredObjects(evictions)
+	yielder := g.Scheduler.NewYielder()
+	objects, required := listRequiredObjects(evictions, yielder)
 	presences := g.checkPresences(objects, isByAge)
 	var foundObjects []requiredObject
 	for index, object := range objects {
@@ -173,10 +174,11 @@ type requiredObject struct {
 }
 
 // listRequiredObjects returns the references of which the evictions drop copies, by object and by eviction.
-func listRequiredObjects(evictions []nodeapi.Eviction) (objects []requiredObject, required [][]requiredReference) {
+func listRequiredObjects(evictions []nodeapi.Eviction, yielder sched.Yielder) (objects []requiredObject, required [][]requiredReference) {
 	indexByObject := map[manifest.ObjectID]int{}
 	required = make([][]requiredReference, len(evictions))
 	for index, eviction := range evictions {
+		yielder.YieldIfDue()
 		for reference := range eviction.State.Manifest.ListReferences() {
 			if !eviction.DropsCopies(reference) {
 				continue
