@@ -103,3 +103,7 @@ One run each from seed 1, without a profile. The first three were found by the c
 | A backfill ignores the range deletions during its copy | 1 |
 | The tables that a snapshot keeps miss range deletions | 11 |
 | A rebuild takes writes that are not uploaded | 114 |
+
+## Reused table files
+
+Overwriting a deferred file that still has a live table failed at seed 30.

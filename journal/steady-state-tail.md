@@ -88,7 +88,7 @@ The changes stay on the evidence of the microbenchmarks. If a steadier disk conf
 
 ## What is left
 
-The cause of the disk's slow periods was not found. The long ones began 80 to 120 s after the load did, which suggests a limit of the host after 40 to 50 GB of writes, or the bucket's first deletions.
+[Reusing table files](table-file-reuse.md) later removed most discards. The cause of the disk's slow periods was not found. The long ones began 80 to 120 s after the load did, which suggests a limit of the host after 40 to 50 GB of writes, or the bucket's first deletions.
 A run with a disk for each node would show how much of the tail belongs to the store; none was made for this entry.
 A node cannot hide a slow disk that all three replicas share. Without the slow intervals, 3% of the puts still took over 10 ms before these changes.
 

@@ -34,6 +34,9 @@ var plantedBugs = []struct {
 	{"acknowledge before sync", []sourceEdit{
 		{"replication/consensus/core.go", "output.SyncedMessages = append(output.SyncedMessages, c.newAcknowledgement())", "output.Messages = append(output.Messages, c.newAcknowledgement())"},
 	}},
+	{"overwrite a table file that has a live table", []sourceEdit{
+		{"storage/engine/spares.go", "if s.files[file.id] != nil {", "if false {"},
+	}},
 	{"acknowledge a frame before its sync", []sourceEdit{
 		{"replication/multiraft/stream_receive.go", "w.current.outbox.addStreamMessage(", "w.outbox.addStreamMessage("},
 	}},

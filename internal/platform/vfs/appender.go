@@ -12,16 +12,39 @@ type Appender struct {
 
 	file                   File
 	size, writtenBackBytes int64
+	// fileSize is at least size.
+	fileSize int64
 }
 
 // NewAppender returns an Appender for an empty file.
 func NewAppender(file File) *Appender { return &Appender{file: file} }
 
+// NewOverwritingAppender returns an Appender for a file of fileSize obsolete bytes. The caller ends with TrimFile.
+func NewOverwritingAppender(file File, fileSize int64) *Appender {
+	return &Appender{file: file, fileSize: fileSize}
+}
+
+// GetFileSize returns the size that the file has unless another process has changed it.
+func (a *Appender) GetFileSize() int64 { return a.fileSize }
+
+// TrimFile removes the bytes after the written ones.
+func (a *Appender) TrimFile() error { return a.setFileSize(a.size) }
+
+func (a *Appender) setFileSize(size int64) error {
+	err := a.file.Truncate(size)
+	if err == nil {
+		a.fileSize = size
+	}
+	return err
+}
+
 // Write implements io.Writer.
 func (a *Appender) Write(data []byte) (int, error) {
 	// See File.Truncate. A direct write that extends the file would also block its thread.
-	if err := a.file.Truncate(a.size + int64(len(data))); err != nil {
-		return 0, err
+	if end := a.size + int64(len(data)); end > a.fileSize {
+		if err := a.setFileSize(end); err != nil {
+			return 0, err
+		}
 	}
 	if a.BypassesCache && (a.size|int64(len(data)))%BlockSize == 0 {
 		if err := a.appendDirect(data); err == nil {

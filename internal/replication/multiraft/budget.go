@@ -63,8 +63,10 @@ func (m *Manager) getCallBudgets() (workerBytes, nodeBytes int64) {
 // getWALBudget returns the freeable WAL bytes above which the oldest segment must be freed.
 // It also bounds the time and memory of recovery.
 func (m *Manager) getWALBudget(usage *diskbudget.Usage) int64 {
-	return min(2*m.getMemtableBudget(), usage.GetWALLimit())
+	return min(m.getMaxWALBudget(), usage.GetWALLimit())
 }
+
+func (m *Manager) getMaxWALBudget() int64 { return 2 * m.getMemtableBudget() }
 
 // isWALOverBudget is also true while the WAL has an erased segment, whose records checkpoints must replace.
 func (m *Manager) isWALOverBudget() bool {

@@ -18,7 +18,8 @@ func (m *Manager) measureFiles() diskbudget.Files {
 		FixedBytes: m.Checkpoints.GetAllocatedBytes() + m.Ballast.GetSize(), CacheLimit: blockBytes + metadataBytes,
 		TableBytes: tableBytes - releasedBytes, ReleasedBytes: releasedBytes, MemtableBytes: m.budget.memtableBytes.Load(),
 		WALBytes: m.log.GetAllocatedBytes() + m.log.GetUnsyncedBytes(), ClosedWALBytes: m.log.GetClosedBytes(),
-		IsBallastInUse: m.Ballast.IsInUse(), SpareBallastBytes: m.Ballast.GetSpareBytes(),
+		SpareTableBytes: min(m.engine.GetDeferredBytes(), releasedBytes),
+		IsBallastInUse:  m.Ballast.IsInUse(), SpareBallastBytes: m.Ballast.GetSpareBytes(),
 	}
 	if reader := m.getRangeReader(); reader != nil {
 		files.CacheBytes = reader.GetAllocatedBytes()
@@ -75,8 +76,7 @@ func (m *Manager) refreshDiskLimit() (ballastBytes int64, err error) {
 	m.disk.SetCapacity(diskbudget.ChooseLimit(totalBytes, usableBytes, 0))
 	usage := m.disk.MeasureUsage()
 	m.log.LimitSegmentSize(max(usage.Limit/128, diskbudget.MinSegmentBytes))
-	// The log passes its budget before each truncation. Spares that are removed then would be created again at once.
-	m.log.SetRecyclingLimit(m.getWALBudget(&usage) * 9 / 8)
+	m.log.SetRecyclingLimit(usage.GetWALRecyclingLimit(m.getMaxWALBudget()))
 	m.Checkpoints.LimitSegmentSize(max(usage.Limit/256, diskbudget.MinSegmentBytes))
 	return diskbudget.ChooseBallastSize(min(configured, totalBytes)), nil
 }

@@ -123,6 +123,7 @@ func Open(options Options, records map[string][]byte, peerOptions peer.Options) 
 	if _, err := m.refreshDiskLimit(); err != nil {
 		return nil, err
 	}
+	m.engine.SetSpareLimit(func() int64 { return new(m.disk.MeasureUsage()).GetSpareTableLimit() })
 	peerOptions.RecoveredSequence = uint64(m.log.GetLastSequence())
 	peerOptions.GetSyncedSequence = func() uint64 { return uint64(m.log.GetSyncedSequence()) }
 	peerOptions.GetHealth, peerOptions.OnMessages, peerOptions.OnChange = m.getHealth, m.dispatchMessages, m.handlePeerEvent

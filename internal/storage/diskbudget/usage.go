@@ -49,6 +49,8 @@ type Files struct {
 	TableBytes, MemtableBytes int64
 	// ReleasedBytes is the dead tables that the file system has yet to free. TableBytes leaves them out too.
 	ReleasedBytes int64
+	// SpareTableBytes is the part of ReleasedBytes that stays as long as GetSpareTableLimit allows.
+	SpareTableBytes int64
 	// WALBytes includes the closed segments and the records that are not written yet.
 	WALBytes, ClosedWALBytes int64
 	IsBallastInUse           bool
@@ -161,7 +163,7 @@ func (u *Usage) GetWALLimit() int64 {
 		// Tables are smaller than memtables. But writes still arrive, and a limit of zero would flush all for each segment.
 		limit /= 4
 	}
-	otherBytes := u.getPeakBytes() - u.GetFreeableWALBytes() + u.RefusedBytes
+	otherBytes := u.getPeakBytes() - u.GetFreeableWALBytes() - u.SpareTableBytes + u.RefusedBytes
 	return min(limit, max(u.getShare(peakLevel-margin)-otherBytes, 0))
 }
 

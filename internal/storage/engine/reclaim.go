@@ -38,7 +38,11 @@ func (s *Store) enqueueFile(file *hotFile) {
 
 func (s *Store) runReclaimLoop() {
 	for {
-		s.reclaimSignal.Wait(time.Time{})
+		var deadline time.Time
+		if s.GetDeferredBytes() > 0 {
+			deadline = s.options.Scheduler.Now().Add(deferralCheckInterval)
+		}
+		s.reclaimSignal.Wait(deadline)
 		s.options.Scheduler.Sleep(reclaimDelay)
 		if !s.reclaimDirtyFiles(maxTotalPause) {
 			s.options.Scheduler.Sleep(reclaimRetryDelay)
@@ -51,10 +55,7 @@ func (s *Store) runReclaimLoop() {
 func (s *Store) reclaimDirtyFiles(pauseBudget time.Duration) bool {
 	s.reclaimMutex.Lock()
 	defer s.reclaimMutex.Unlock()
-	s.mutex.Lock()
-	files := s.dirtyFiles
-	s.dirtyFiles = nil
-	s.mutex.Unlock()
+	files := s.takeDueFiles()
 	scheduler, errs := s.options.Scheduler, make([]error, len(files))
 	serialCount := 0
 	for passStartTime := scheduler.Now(); serialCount < len(files) && scheduler.Now().Sub(passStartTime).Abs() < maxSerialDuration; serialCount++ {

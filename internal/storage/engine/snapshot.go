@@ -31,7 +31,11 @@ type MemtableSnapshot struct {
 	deletions     deletion.Map
 	oldestWriteAt int64
 	marks         []changeMark
+	dataBytes     int64
 }
+
+// GetDataBytes is as for Memtable.
+func (s MemtableSnapshot) GetDataBytes() int64 { return s.dataBytes }
 
 // GetOldestWriteTime is as for Memtable.
 func (s MemtableSnapshot) GetOldestWriteTime() int64 { return s.oldestWriteAt }
@@ -48,7 +52,10 @@ func (s MemtableSnapshot) HasSameEntries(other MemtableSnapshot) bool {
 // Snapshot returns the current contents in constant time.
 func (m *Memtable) Snapshot() MemtableSnapshot {
 	m.snapshotCount.Add(1)
-	return MemtableSnapshot{arena: m.arena, memtable: m, generation: m.generation, deletions: m.deletions, oldestWriteAt: m.oldestWriteAt, marks: m.marks}
+	return MemtableSnapshot{
+		arena: m.arena, memtable: m, generation: m.generation, deletions: m.deletions, oldestWriteAt: m.oldestWriteAt, marks: m.marks,
+		dataBytes: m.dataBytes,
+	}
 }
 
 // NewIterator iterates over the newest write of each key in span. The sort is deferred to the first call of Next.

@@ -65,11 +65,15 @@ type Store struct {
 	liveBytes      atomic.Int64
 	writingBytes   atomic.Int64
 	releasedBytes  atomic.Int64
+	deferredBytes  atomic.Int64
+	getSpareLimit  atomic.Pointer[func() int64]
+	lastFlush      atomic.Pointer[flushStatistics]
 
-	mutex      sync.Mutex
-	files      map[FileID]*hotFile
-	lastFileID FileID
-	dirtyFiles []*hotFile
+	mutex         sync.Mutex
+	files         map[FileID]*hotFile
+	lastFileID    FileID
+	dirtyFiles    []*hotFile
+	deferredFiles []deferredFile // oldest first
 }
 
 // hotFile belongs to its FileWriter until that closes. Afterwards only the reclaim task uses size, holes and allocatedBytes.
@@ -86,12 +90,13 @@ type hotFile struct {
 	tables         []locatedTable // live, by offset
 	isDirty        bool           // in Store.dirtyFiles, or still being written
 	isBeingWritten bool
+	isDeferred     bool // in Store.deferredFiles
 	// isDamaged is set if the bytes from intactSize on are lost. A change of either also requires reclaimMutex.
 	isDamaged  bool
 	intactSize int64
 	// unusedTables is the rest of the last allocation.
 	unusedTables []hotTable
-	// releasedBytes is the size of the tables that were released since the reclaim task last took the file.
+	// releasedBytes is the size of the tables that were released since the reclaim task last freed any, or of a whole spare.
 	releasedBytes int64
 }
 
@@ -226,12 +231,18 @@ func (s *Store) GetWritingBytes() int64 { return s.writingBytes.Load() }
 // GetLiveBytes returns the total size of the tables that are held. Unlike GetAllocatedBytes, it falls at once on a release.
 func (s *Store) GetLiveBytes() int64 { return s.liveBytes.Load() }
 
-// GetReleasedBytes returns the size of the dead tables whose space the reclaim task has yet to free.
+// GetReleasedBytes returns the size of the dead tables and spare files whose space is not freed yet.
 func (s *Store) GetReleasedBytes() int64 { return s.releasedBytes.Load() }
 
 func (s *Store) setAllocatedBytes(file *hotFile, allocatedBytes int64) {
 	s.allocatedBytes.Add(allocatedBytes - file.allocatedBytes)
 	file.allocatedBytes = allocatedBytes
+}
+
+// setReleasedBytes requires s.mutex.
+func (s *Store) setReleasedBytes(file *hotFile, releasedBytes int64) {
+	s.releasedBytes.Add(releasedBytes - file.releasedBytes)
+	file.releasedBytes = releasedBytes
 }
 
 // registerTable adds a table after the existing tables of file.
@@ -283,8 +294,7 @@ func (s *Store) releaseTables(tables []*hotTable) {
 		file.tables = slices.Delete(file.tables, tableIndex, tableIndex+1)
 		s.liveBytes.Add(-released.info.Size)
 		if !file.id.IsOverflow() {
-			file.releasedBytes += released.info.Size
-			s.releasedBytes.Add(released.info.Size)
+			s.setReleasedBytes(file, file.releasedBytes+released.info.Size)
 		}
 		released.removePages()
 		if !file.isDirty {

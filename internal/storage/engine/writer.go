@@ -38,24 +38,34 @@ type FileWriter struct {
 	handle   vfs.File
 	appender *vfs.Appender
 	tables   []*hotTable
+	// dataBytes is the argument of NewFlushWriter.
+	dataBytes int64
+	// spareBytes is the space of a spare file beyond the written bytes. It still counts as released.
+	spareBytes int64
 }
 
 // NewFileWriter creates a file. The caller adds tables, calls Finish, adopts the references into Versions and calls Close.
-func (s *Store) NewFileWriter() (*FileWriter, error) {
+func (s *Store) NewFileWriter() (*FileWriter, error) { return s.NewFlushWriter(0) }
+
+// NewFlushWriter is NewFileWriter for memtables that hold dataBytes in total. It may overwrite a spare file.
+func (s *Store) NewFlushWriter(dataBytes int64) (_ *FileWriter, err error) {
 	s.mutex.Lock()
 	s.lastFileID++
 	file := s.newHotFile(s.lastFileID)
 	s.files[file.id], file.isBeingWritten = file, true
 	s.mutex.Unlock()
 
-	handle, err := vfs.CreateWithDirectory(s.options.FS, file.name)
+	handle, spareSize := s.openSpare(file, dataBytes)
+	if handle == nil {
+		handle, err = vfs.CreateWithDirectory(s.options.FS, file.name)
+	}
 	if err == nil {
 		if err = errors.Join(file.recordInode(handle), ignoreLinkRefusal(s.replaceLink(file))); err != nil {
 			err = errors.Join(err, handle.Close())
 		}
 	}
 	if err != nil {
-		s.closeFile(file)
+		s.closeFile(file, file.allocatedBytes)
 		return nil, fmt.Errorf("create hot table file %q: %w", file.name, err)
 	}
 	buffers, isPooled := s.writeBuffers.Get().(*writeBuffers)
@@ -74,7 +84,10 @@ func (s *Store) NewFileWriter() (*FileWriter, error) {
 		s.liveBytes.Load()/tableBytesPerMetadataByte <= s.options.MetadataCacheBytes)
 	share := s.options.Version1Share
 	buffers.tableWriter.SetVersion1(share > 0 && s.options.Scheduler.Random().Float64() < share)
-	writer := &FileWriter{writeBuffers: buffers, store: s, file: file, handle: handle, appender: vfs.NewAppender(handle)}
+	writer := &FileWriter{
+		writeBuffers: buffers, store: s, file: file, handle: handle, appender: vfs.NewOverwritingAppender(handle, spareSize),
+		dataBytes: dataBytes, spareBytes: file.allocatedBytes,
+	}
 	buffers.output.Reset(fileAppender{writer})
 	return writer, nil
 }
@@ -90,11 +103,13 @@ func (w *FileWriter) SetOmitsPrefixes(omitsPrefixes bool) {
 	w.tableWriter.SetOmitsPrefixes(omitsPrefixes)
 }
 
-// closeFile ends a writer's ownership of file.
-func (s *Store) closeFile(file *hotFile) {
+// closeFile ends a writer's ownership of file, and of spareBytes that it has neither overwritten nor freed.
+func (s *Store) closeFile(file *hotFile, spareBytes int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	file.isBeingWritten = false
+	file.size += spareBytes
+	file.releasedBytes += spareBytes
 	s.enqueueFile(file)
 }
 
@@ -108,15 +123,40 @@ func (a fileAppender) Write(data []byte) (int, error) {
 	length, err := a.appender.Write(data)
 	a.file.size += int64(length)
 	a.store.writingBytes.Add(int64(length))
-	a.store.setAllocatedBytes(a.file, roundUpToPage(a.file.size))
+	a.setSpareBytes(max(a.spareBytes-int64(length), 0))
 	return length, err
+}
+
+func (w *FileWriter) setSpareBytes(spareBytes int64) {
+	w.store.releasedBytes.Add(spareBytes - w.spareBytes)
+	w.spareBytes = spareBytes
+	w.store.setAllocatedBytes(w.file, roundUpToPage(w.file.size+spareBytes))
+}
+
+// finishOutput writes the buffer, and frees the rest of a spare file.
+func (w *FileWriter) finishOutput() error {
+	if w.spareBytes > int64(w.output.Buffered()) {
+		// A partial page would first be read from the disk. Flush returns any error of this write.
+		_, _ = w.output.Write(make([]byte, roundUpToPage(w.GetSize())-w.GetSize()))
+	}
+	if err := w.output.Flush(); err != nil || w.spareBytes == 0 {
+		return err
+	}
+	if err := w.checkSize(); err != nil {
+		return err
+	}
+	err := w.appender.TrimFile()
+	if err == nil {
+		w.setSpareBytes(0)
+	}
+	return err
 }
 
 // checkSize fails if another process has truncated the file. A further write would hide that from RestoreFiles.
 func (w *FileWriter) checkSize() error {
 	size, err := w.handle.GetSize()
-	if err == nil && size < w.file.size {
-		return fmt.Errorf("%w to %d of %d bytes", ErrTruncated, size, w.file.size)
+	if err == nil && size < w.appender.GetFileSize() {
+		return fmt.Errorf("%w to %d of %d bytes", ErrTruncated, size, w.appender.GetFileSize())
 	}
 	return err
 }
@@ -194,9 +234,10 @@ func (w *FileWriter) Finish() error {
 	if len(w.tables) == 0 {
 		return nil
 	}
-	if err := w.output.Flush(); err != nil {
+	if err := w.finishOutput(); err != nil {
 		return w.wrapError(err)
 	}
+	w.store.recordFlush(w.dataBytes, w.file.size)
 	if err := errors.Join(w.handle.Sync(), w.checkSize()); err != nil {
 		return w.wrapError(err)
 	}
@@ -214,7 +255,7 @@ func (w *FileWriter) Close() {
 	w.store.writingBytes.Add(-w.file.size)
 	w.store.releaseTables(w.tables)
 	w.keepFileOpen()
-	w.store.closeFile(w.file)
+	w.store.closeFile(w.file, w.spareBytes)
 }
 
 // keepFileOpen leaves a descriptor in the cache, from which RestoreFiles can copy a deleted file.
