@@ -38,4 +38,4 @@ Three nodes of one CPU each, with 9,000 ranges on tmpfs, on the same kind of mac
 | All three | 61, 24 |
 
 The first guess, that the larger steps caused it, is not supported. The only variant that passed twice kept both changes and omitted the read, so that read is the likeliest cause. Two runs with this spread do not prove it.
-The read stays, since it protects the last copies of a damaged object. Next to try: let one replica read for all, and read after the upload, when the node has spare capacity, instead of at the eviction.
+The replicas [now share one read](eviction-checks.md), which did not end the slow return.

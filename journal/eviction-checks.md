@@ -20,3 +20,22 @@ Evictions by age or by request still read their own tables: they are rare, or sl
 Each node still looks each object up itself, at most 5 s before an eviction.
 
 ## Measurement
+
+All runs used a busy machine, with three nodes of one CPU on tmpfs. Each figure is one run.
+
+| | Each replica reads | One read |
+|---|---|---|
+| Share of the nodes' CPU in the main job | 2.1% (full size) | 0.3% (a fifth of it) |
+| GETs a second for checks in the 50 s after a zone's return, at 72% of the peak rate | 152 | 5 |
+| Their MB/s, with 20 MB/s of uploads | About 65 | About 20 |
+| Seconds of 70 with a p99 above 1 s after that return | 27 | 22, at a 6% higher rate |
+
+**The guess that this read caused the slow return was not confirmed.** The survivors stayed at 99% of their CPU without it. In their profile the check took 0.6%; the catch-up's appends, snapshots and scans took the rest of the difference to the outage.
+
+The warming of followers for [cold failovers](bugs/failover-on-full-disks-is-cold.md) was also suspected. It took 0.1% of the CPU and fetched under 8 kB/s, so it is unchanged.
+
+## What it costs
+
+- A bit that flips less than 10 minutes before the last eviction, but after the object's read, goes unnoticed, as one that flips just after that eviction always did.
+- An urgent eviction waits 1 s for a check, as before. If the leader stalls just then, the followers evict unchecked, where they would have read for themselves. Falling back after 1 s would bring all three reads back in exactly the overload that delays the leader.
+- An object is read again every 5 minutes while some of its ranges are still being evicted, and once more by each node that has taken over one of them.
