@@ -3,7 +3,7 @@
 ## Problem
 
 In the dense job at 600,000 puts/s, these took about 3 of 13.5 µs per put: uploads 9.5% of the nodes, reads 5.9%, bucket GETs 1%, the checks before evictions 2.1%, scans of all replicas 1.9% and the evictor 1.3%.
-The aim was to remove 1 µs. **About 0.45 µs went**, by the shares below. The rest is flat: no function outside S2 and the kernel has 0.6%, and most of their time is cache misses.
+The aim was to remove 1 µs. **About 0.4 µs went**, by the shares below. The rest is flat: no function outside S2 and the kernel has more than 0.7%, and most of their time is cache misses.
 
 ## Changes
 
@@ -22,8 +22,9 @@ Each cell has two 30 s profiles of one run, in percent of the nodes' samples. Th
 
 ## Time without a yield
 
-An execution trace of a node with 12,000 ranges showed the eviction guard running for up to 11 ms at a time, and the metadata warmer for 6 ms. The checksum of a full object is one call of about 10 ms, by the profile's rate, and ran twice. All of these now yield; the trace was not repeated.
-Still unbroken are the check of the table files and the control monitor, at about 4 ms each. A scan holds a worker's mutex for 32 replicas at a time.
+An execution trace of a node with 12,000 ranges showed the eviction guard running for up to 11 ms at a time, and the metadata warmer for 6 ms. The checksum of a full object is one call of about 10 ms, by the profile's rate, and ran twice. All of these now yield.
+In a second trace the guard's longest run was 5 ms and the warmer's still 6. On that machine, tasks that yield every 250 µs also showed single runs of 4 to 7 ms, so it resolves nothing shorter.
+Still unbroken are the check of the table files and the control monitor, at about 4 ms each, and an edit of 512 hot lists, at 3 ms. A scan holds a worker's mutex for 32 replicas at a time.
 
 ## Not kept, or not built
 

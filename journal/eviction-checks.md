@@ -25,7 +25,7 @@ All runs used a busy machine, with three nodes of one CPU on tmpfs. Each figure 
 
 | | Each replica reads | One read |
 |---|---|---|
-| Share of the nodes' CPU in the main job | 2.1% (full size) | 0.3% (a fifth of it) |
+| Share of the nodes' CPU in the main job | 2.1% (full size) | 0.3% (a fifth of the size) |
 | GETs a second for checks in the 50 s after a zone's return, at 72% of the peak rate | 152 | 5 |
 | Their MB/s, with 20 MB/s of uploads | About 65 | About 20 |
 | Seconds of 70 with a p99 above 1 s after that return | 27 | 22, at a 6% higher rate |
