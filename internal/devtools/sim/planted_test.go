@@ -72,9 +72,6 @@ var plantedBugs = []struct {
 	{"stage writes in a captured memtable", []sourceEdit{
 		{"replication/replica/checkpoint.go", "r.closeStage()", ""},
 	}},
-	{"stage a write outside the span", []sourceEdit{
-		{"replication/replica/staged_log.go", "!r.scope.Span.Contains(batch.GetKey(write))", "false"},
-	}},
 	{"publish a repeated staged write", []sourceEdit{
 		{"replication/replica/staged_log.go", "write.stamp, write.id) {", "write.stamp, write.id) && false {"},
 	}},

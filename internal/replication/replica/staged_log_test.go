@@ -244,3 +244,19 @@ func TestDeposedLeaderDropsStagedWrite(t *testing.T) {
 		}
 	})
 }
+
+// Such a write follows a split that its leader had not applied yet.
+func TestWriteOutsideTheSpanIsNotStaged(t *testing.T) {
+	runStreamingGroup(t, func(g *streamingGroup) {
+		for _, h := range []*fakeHost{g.b, g.c} {
+			h.scope.Span = keyspace.NewInlineSpan(keyspace.Span{Start: keyspace.UserSpan.Start, End: testSplitKey})
+		}
+		g.stageWrites()
+		g.streamWrites(g.newPut("key", "new"), g.newPut("right", "value"))
+		g.deliverResponses(0, 1)
+		g.broadcastCommit(g.a)
+		if actual, expected := g.b.listMemtableEntries(), []string{"1 key=new false"}; !slices.Equal(actual, expected) {
+			t.Errorf("the follower has the entries %q, expected %q", actual, expected)
+		}
+	})
+}

@@ -16,8 +16,9 @@ var chunkPools = [...]struct {
 	// minDataBytes keeps the unused part of a memtable's last chunk small in comparison.
 	minDataBytes int64
 	// free holds the address of each chunk's first byte, since a slice in an interface would need an allocation.
+	// chunkSlabs takes its place for slabChunkSize.
 	free sync.Pool
-}{{size: maxChunkSize, minDataBytes: 256 << 10}, {size: 4 << 10, minDataBytes: 12 << 10}, {size: 1 << 10, minDataBytes: 3 << 10}}
+}{{size: maxChunkSize, minDataBytes: 256 << 10}, {size: slabChunkSize, minDataBytes: minSlabDataBytes}, {size: 1 << 10, minDataBytes: 3 << 10}}
 
 var (
 	indexPool     bytepool.Sized[uint64]
@@ -29,6 +30,9 @@ var (
 func takePooledChunk(dataBytes int64, recordSize int) []byte {
 	for i := range chunkPools {
 		if pool := &chunkPools[i]; dataBytes >= pool.minDataBytes && recordSize <= pool.size/minRecordsPerChunk {
+			if pool.size == slabChunkSize {
+				return chunkSlabs.takeChunk()
+			}
 			if first, isPooled := pool.free.Get().(*byte); isPooled {
 				return unsafe.Slice(first, pool.size)[:0]
 			}
@@ -39,6 +43,10 @@ func takePooledChunk(dataBytes int64, recordSize int) []byte {
 }
 
 func recycleChunk(chunk []byte) {
+	if cap(chunk) == slabChunkSize {
+		chunkSlabs.recycleChunk(chunk)
+		return
+	}
 	for i := range chunkPools {
 		if cap(chunk) == chunkPools[i].size {
 			chunkPools[i].free.Put(unsafe.SliceData(chunk))

@@ -10,7 +10,7 @@ import (
 
 const (
 	// MaxStagedBytes is the size of the records that an empty RecordStage always has capacity for.
-	MaxStagedBytes = 4 << 10
+	MaxStagedBytes = slabChunkSize
 	// MaxStagedRecordSize is the size of the largest staged record.
 	MaxStagedRecordSize = MaxStagedBytes / minRecordsPerChunk
 )
@@ -70,7 +70,7 @@ func (s *RecordStage) Prefetch(byteCount int) {
 func (s *RecordStage) AddRecord(key, value []byte, isTombstone bool) {
 	size := GetRecordSize(len(key) + len(value))
 	if !s.hasTailSpace(size) {
-		s.previous, s.tail = s.tail, takePooledChunk(max(s.memtable.dataBytes, s.memtable.expectedBytes, 3*MaxStagedBytes), size)
+		s.previous, s.tail = s.tail, takePooledChunk(max(s.memtable.dataBytes, s.memtable.expectedBytes, minSlabDataBytes), size)
 	}
 	valueLength, offset := uint32(len(value)), len(s.tail)
 	if isTombstone {
