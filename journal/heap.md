@@ -68,6 +68,20 @@ A program that holds 144,000 chunks of 4 KiB in 12,000 lists spends 86 to 91 ms 
 The node's cycle took 320 ms to mark and 180 ms to sweep, so that would save about a sixth. It would not make cycles rarer, since the memory counts against the same limit.
 A snapshot that is never released would leak, where today it only keeps chunks from being reused. Not built.
 
+### Memtable chunks in slabs
+
+Chunks of 4 KiB were a third of a node's objects. They now lie in slabs of 63, inside the Go heap, so a chunk that is never recycled leaks nothing.
+Each slab has a bit for each free chunk. A `sync.Pool` of single chunks would drop some at each cycle, and their slabs would stay alive.
+
+Three nodes on one core each had 12,000 ranges at 120,000 puts/s, and one of them ran the new build. Cells are ms of CPU time per cycle, over six forced cycles of one run.
+
+| Node | Marking | Write barriers | Sweeping |
+|---|---|---|---|
+| Before, two nodes | 156, 161 | 41, 40 | 22, 26 |
+| Slabs | 120 | 18 | 11 |
+
+The pool's mutex made no difference there. Deduplication chunks are a ninth to a sixth as many, and are often dropped without being recycled, so they have no slabs.
+
 ## Wrong guesses
 
 - **An allocation profile of 30 s shows those 30 s.** The runtime publishes it at the end of a cycle, so it shows whole earlier cycles. The first profile of the reduced job showed its preload.

@@ -111,4 +111,4 @@ The new profile's gain did not show in whole nodes: in two clusters that mixed b
 
 Not built: commit indexes carried by the stream. An append already has its range's, and one after the last write costs a heartbeat only in a range that falls silent.
 
-Not built either: entries that alias a frame's memory. A follower keeps an entry for up to seven later ones, so one slow range would pin many frames.
+Not built either: entries that alias a frame's memory. A follower keeps an entry for up to seven later ones, so one slow range would pin many frames. [Staged entries](staged-entries.md) avoid the copy instead.

@@ -3,7 +3,7 @@ package replica
 import "cmp"
 
 // A follower serves no reads, so that of a busy range applies its writes in groups. An append then touches only the
-// log, and the cache misses on the memtable and the deduplication records are shared (journal/workers.md).
+// log or the stage, and the cache misses on the memtable and the deduplication records are shared (journal/workers.md).
 const (
 	// applyGroupLength lets a group and the entry after it fit in the log's inline array.
 	applyGroupLength = 7
