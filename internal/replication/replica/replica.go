@@ -67,9 +67,11 @@ type Replica struct {
 	// areMembersWitnessed is set if mustAbstain was false for the members of the applied state.
 	areMembersWitnessed bool
 	deduplicator        rangestate.Deduplicator
-	memtables           memtableList
-	inlineMemtables     [1]memtable
-	group               consensus.Core
+	// flushedBytes is the data of recent memtables, which the next will probably reach too.
+	flushedBytes    int64
+	memtables       memtableList
+	inlineMemtables [1]memtable
+	group           consensus.Core
 
 	// The fields from here to inlineProposals are those that only a leader's events use.
 	late lateResponse
@@ -89,9 +91,7 @@ type Replica struct {
 
 	// firstPackedIndex is the first entry that a member lacked when the log was last packed.
 	firstPackedIndex keyspace.LogIndex
-	// flushedBytes is the data of recent memtables, which the next will probably reach too.
-	flushedBytes int64
-	heartbeat    heartbeatTimer
+	heartbeat        heartbeatTimer
 
 	hot HotTier
 	// additiveSince is the result of GetAdditiveSince.
