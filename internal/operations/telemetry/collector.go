@@ -27,8 +27,12 @@ func (r *RequestRecorder) Describe(descriptions chan<- *prometheus.Desc) {
 // Collect implements prometheus.Collector.
 func (r *RequestRecorder) Collect(metrics chan<- prometheus.Metric) {
 	for kind, name := range operationNames {
+		count := r.samplers[kind].callCount.Load()
+		if kv.Kind(kind) == kv.KindPut {
+			count += r.batchedPutCount.Load()
+		}
 		if name != "" {
-			metrics <- prometheus.MustNewConstMetric(requestsDescription, prometheus.CounterValue, float64(r.samplers[kind].callCount.Load()), name)
+			metrics <- prometheus.MustNewConstMetric(requestsDescription, prometheus.CounterValue, float64(count), name)
 		}
 	}
 	for status, reason := range failureReasons {

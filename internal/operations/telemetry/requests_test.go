@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/routing/kvtest"
@@ -106,5 +108,23 @@ func TestEveryPutOfABatchIsRecorded(t *testing.T) {
 	if len(results) != 5 || recorder.CountCalls() != 5 || histogram.CountRequests() != 3 || recorder.countFailures() != 2 || math.Abs(median-0.004) > 1e-9 {
 		t.Errorf("%d results, %d calls, %d latencies with median %g s and %d failures, expected 5, 5, 3, 0.004 and 2",
 			len(results), recorder.CountCalls(), histogram.CountRequests(), median, recorder.countFailures())
+	}
+}
+
+func TestRequestMetricCountsBatchedPuts(t *testing.T) {
+	recorder, results, registry := NewRequestRecorder(&manualClock{}), kvtest.PutRecorder{}, prometheus.NewRegistry()
+	recorder.ObserveCalls([]*kv.Call{&results.NewBatch("a", "b", "c").Call})
+	registry.MustRegister(recorder)
+	families, err := registry.Gather()
+	total := 0.0
+	for _, family := range families {
+		for _, metric := range family.GetMetric() {
+			if family.GetName() == "tierkv_requests_total" && metric.GetLabel()[0].GetValue() == "put" {
+				total += metric.GetCounter().GetValue()
+			}
+		}
+	}
+	if err != nil || total != 3 {
+		t.Errorf("the metric counts %g puts with the error %v, expected 3", total, err)
 	}
 }
