@@ -108,7 +108,7 @@ func (w *worker) findRefusal(call *kv.Call, s *hostedReplica, requestCount int) 
 		m.metrics.overloadRefusals.Add(float64(requestCount))
 		m.Admission.Delays.ObserveRefusal()
 		return &kv.OverloadedResponse
-	case call.Kind.IsWrite() && (m.budget.getMemoryState() != memoryNormal || w.isOverCallBudget()):
+	case call.Kind.IsWrite() && (m.budget.getMemoryState() != memoryNormal || w.isOverCallBudget() || m.lookups.skips.refusesCall(call, &m.Options)):
 		m.metrics.overloadRefusals.Add(float64(requestCount))
 		return &budgetRefusal
 	default:
@@ -130,7 +130,9 @@ func (m *Manager) redirectCall(call *kv.Call, expected *kv.Route) {
 func (s *hostedReplica) CompleteCall(call *kv.Call, response kv.Response) {
 	w := s.worker
 	w.callBytes -= getCallBytes(call)
-	call.Response, w.completed = response, append(w.completed, call)
+	if call.Response, w.completed = response, append(w.completed, call); call.Kind == kv.KindAtomic {
+		w.manager.lookups.skips.recordResponse(&call.Response, &w.manager.Options)
+	}
 	s.finishCallTiming(call)
 }
 

@@ -31,6 +31,7 @@ type lookupBudget struct {
 	// maxTaskCount bounds coldLatchCount, and with it the tasks that may wait for the bucket. It also bounds hotTaskCount.
 	maxTaskCount                  int64
 	coldLatchCount, hotLatchCount atomic.Int64
+	skips                         skipLimit
 
 	mutex        sync.Mutex
 	hotTaskCount int64
