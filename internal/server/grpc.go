@@ -2,6 +2,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -60,14 +61,16 @@ func NewGRPC(ctx context.Context, node Node, authenticator *auth.Authenticator) 
 	server := &GRPC{streamsEnded: make(chan struct{})}
 	server.callContext, server.endCalls = context.WithCancel(context.Background())
 	auditLogger := audit.FindLogger(ctx)
-	limiter := new(callLimiter)
+	limiter, budget := new(callLimiter), node.GetRouter().GetForwardingBudget()
+	refusals := &refusalBudget{maxRetainedCount: budget.GetMemoryLimit() / memoryPerRetainedRefusal}
 	admitCall := func(ctx context.Context, info *tap.Info) (_ context.Context, err error) {
 		connection := getConnection(ctx)
 		if !connection.admitSender(info.Header) {
 			return nil, status.Error(codes.Unavailable, "the node has too many connections")
 		}
-		if err := limiter.checkCall(ctx, info.FullMethodName); err != nil {
-			return nil, err
+		method := info.FullMethodName
+		if err := cmp.Or(limiter.checkCall(ctx, method), connection.writes.checkCallCount(method), connection.batchGets.checkCallCount(method)); err != nil {
+			return refusals.refuseCall(ctx, &connection.refusals, err)
 		}
 		if authenticator != nil {
 			if ctx, err = authenticateCall(ctx, info, authenticator); err != nil {
@@ -77,12 +80,12 @@ func NewGRPC(ctx context.Context, node Node, authenticator *auth.Authenticator) 
 		if err := checkClusterHeader(info.Header, node.GetRouter()); err != nil {
 			return nil, markNoEffect(err)
 		}
-		ctx = connection.writes.openCall(ctx, info.FullMethodName, connection.frames.openedStreamID)
+		ctx = connection.writes.openCall(ctx, method, connection.frames.openedStreamID)
+		ctx = connection.batchGets.openCall(ctx, method, connection.frames.openedStreamID)
 		return startRequestTimer(audit.NewContext(ctx, auditLogger), info), nil
 	}
-	budget := node.GetRouter().GetForwardingBudget()
 	writes := &writeBudget{capacity: budget.GetMemoryLimit() / writeBudgetDivisor}
-	acceptor := connectionAcceptor{insecure.NewCredentials(), budget, writes, authenticator != nil}
+	acceptor := connectionAcceptor{insecure.NewCredentials(), budget, writes, &writeBudget{capacity: writes.capacity, isForReads: true}, authenticator != nil}
 	options := []grpc.ServerOption{
 		grpc.Creds(acceptor), grpc.ReadBufferSize(0), grpc.ChainUnaryInterceptor(limiter.countCall, reserveResponseMemory, server.limitCallTime, auditCall),
 		grpc.NumStreamWorkers(callWorkerCount),

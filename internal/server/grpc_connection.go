@@ -20,10 +20,11 @@ import (
 // grpcConnection is an accepted connection. It is its own credentials.AuthInfo, the only way for a call to reach it.
 type grpcConnection struct {
 	net.Conn
-	tlsState *tls.ConnectionState
-	account  *responsebudget.Account
-	frames   *frameReader
-	writes   writeAccount
+	tlsState          *tls.ConnectionState
+	account           *responsebudget.Account
+	frames            *frameReader
+	writes, batchGets writeAccount
+	refusals          pendingRefusals
 	// receivedSize counts the bytes that Read has returned.
 	receivedSize atomic.Int64
 	// isAdmitted is used only by the connection's reader, on which taps run.
@@ -51,6 +52,7 @@ func (c *grpcConnection) admitSender(header metadata.MD) bool {
 func (*grpcConnection) AuthType() string { return "tierkv" }
 
 func (c *grpcConnection) Read(buffer []byte) (int, error) {
+	c.refusals.waitForCapacity()
 	count, err := c.frames.Read(buffer)
 	c.receivedSize.Add(int64(count))
 	return count, err
@@ -71,9 +73,9 @@ func (c *grpcConnection) Abort() { go c.Close() }
 // had to decrypt a first byte to tell peers from gRPC.
 type connectionAcceptor struct {
 	credentials.TransportCredentials
-	budget      *responsebudget.Budget
-	writeBudget *writeBudget
-	needsTLS    bool
+	budget                      *responsebudget.Budget
+	writeBudget, batchGetBudget *writeBudget
+	needsTLS                    bool
 }
 
 func (a connectionAcceptor) ServerHandshake(accepted net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -82,7 +84,12 @@ func (a connectionAcceptor) ServerHandshake(accepted net.Conn) (net.Conn, creden
 		return nil, nil, errors.New("the connection has not completed a TLS handshake")
 	}
 	connection.writes = writeAccount{budget: a.writeBudget, calls: map[uint32]*writeCall{}}
-	connection.frames = newFrameReader(accepted, connection.writes.recordData)
+	connection.batchGets = writeAccount{budget: a.batchGetBudget, calls: map[uint32]*writeCall{}}
+	connection.frames = newFrameReader(accepted, func(streamID uint32, size int) {
+		connection.writes.recordData(streamID, size)
+		connection.batchGets.recordData(streamID, size)
+	})
+	connection.refusals.finished = make(chan struct{}, 1)
 	connection.account = a.budget.OpenAccount(connection.Abort)
 	return connection, connection, nil
 }

@@ -5,8 +5,10 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -23,6 +25,8 @@ const (
 	reserveShareDivisor = 16
 	// writeStateSize is the memory of one write of a batch apart from its key and value, which can be a few bytes.
 	writeStateSize = 1 << 10
+	// capacityPerCall is the part of a budget's capacity that allows one call, for its goroutines and its stream.
+	capacityPerCall = 8 << 10
 )
 
 var writeMethods = []string{
@@ -30,11 +34,22 @@ var writeMethods = []string{
 	tierkvv1.KV_WriteAtomically_FullMethodName, tierkvv1.KV_BatchWriteAtomically_FullMethodName,
 }
 
+// batchGetMethods have a writeBudget of their own, since their keys can be as large as a write.
+var batchGetMethods = []string{tierkvv1.KV_BatchGet_FullMethodName}
+
+var (
+	errNoWriteMemory = markNoEffect(status.Error(refusedWriteCode, "the node's memory for large gRPC writes is in use; retry with fewer in flight"))
+	errNoReadMemory  = markNoEffect(status.Error(codes.Unavailable, "unavailable: the node's memory for the keys of large gRPC reads is in use; retry with fewer in flight"))
+)
+
 // writeBudget bounds the messages and batch state of a node's unary writes; see canAdmit. It refuses a call instead of
 // delaying it: a connection interleaves its messages, so pausing it would also stop those that can free the memory.
 // Writes that wait for the bucket or a quorum can fill capacity for long, so a reserve of the same size admits the others.
 type writeBudget struct {
-	capacity int64 // zero means no limit
+	capacity   int64 // zero means no limit
+	isForReads bool
+	// callCount includes the calls that hold no message yet.
+	callCount atomic.Int64
 
 	mutex                     sync.Mutex
 	usedSize, usedReserveSize int64
@@ -111,11 +126,33 @@ func (c *writeCall) isRefused() bool {
 
 type writeCallKey struct{}
 
+func (b *writeBudget) countsMethod(method string) bool {
+	if b.isForReads {
+		return b.capacity != 0 && slices.Contains(batchGetMethods, method)
+	}
+	return b.capacity != 0 && slices.Contains(writeMethods, method)
+}
+
+// checkCallCount runs in a tap. Like the bytes, the calls have a reserve, of whose free part a connection gets a share.
+func (a *writeAccount) checkCallCount(method string) error {
+	limit, count := max(a.budget.capacity/capacityPerCall, maxConcurrentCalls), a.budget.callCount.Load()
+	if count < limit || !a.budget.countsMethod(method) {
+		return nil
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if int64(len(a.calls))*reserveShareDivisor < limit+limit/4-count {
+		return nil
+	}
+	return overloadErrors[method]
+}
+
 // openCall runs in a tap. A write counts until ctx ends.
 func (a *writeAccount) openCall(ctx context.Context, method string, streamID uint32) context.Context {
-	if a.budget.capacity == 0 || !slices.Contains(writeMethods, method) {
+	if !a.budget.countsMethod(method) {
 		return ctx
 	}
+	a.budget.callCount.Add(1)
 	call := &writeCall{refused: make(chan struct{}), account: a, streamID: streamID}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -124,6 +161,7 @@ func (a *writeAccount) openCall(ctx context.Context, method string, streamID uin
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		a.removeCall(streamID, call)
+		a.budget.callCount.Add(-1)
 	})
 	return context.WithValue(ctx, writeCallKey{}, call)
 }
@@ -195,6 +233,9 @@ func newKVDescription() *grpc.ServiceDesc {
 
 // receiveUnlessRefused does not cancel ctx, since gRPC would report that as CANCELLED, which is an unknown outcome.
 func receiveUnlessRefused(ctx context.Context, receive func(any) error, message any) error {
+	if refusal := findRefusal(ctx); refusal != nil {
+		return refusal
+	}
 	call, isWrite := ctx.Value(writeCallKey{}).(*writeCall)
 	if !isWrite {
 		return receive(message)
@@ -212,5 +253,8 @@ func receiveUnlessRefused(ctx context.Context, receive func(any) error, message 
 			return err
 		}
 	}
-	return markNoEffect(status.Error(refusedWriteCode, "the node's memory for large gRPC writes is in use; retry with fewer in flight"))
+	if call.account.budget.isForReads {
+		return errNoReadMemory
+	}
+	return errNoWriteMemory
 }

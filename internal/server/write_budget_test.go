@@ -26,7 +26,7 @@ import (
 
 func TestWritesOfOneConnectionStayWithinMemoryLimit(t *testing.T) {
 	put := &tierkvv1.PutRequest{Key: []byte("held"), Value: make([]byte, 1<<20)}
-	checkWriteBudget(t, func(ctx context.Context, service tierkvv1.KVClient) error {
+	checkWriteBudget(t, refusedWriteCode, func(ctx context.Context, service tierkvv1.KVClient) error {
 		_, err := service.Put(ctx, put)
 		return err
 	})
@@ -38,14 +38,25 @@ func TestBatchesOfSmallWritesStayWithinMemoryLimit(t *testing.T) {
 		put := &tierkvv1.PutRequest{Key: fmt.Append(nil, "held", index)}
 		batch.Writes = append(batch.Writes, &tierkvv1.Write{Kind: &tierkvv1.Write_Put{Put: put}})
 	}
-	checkWriteBudget(t, func(ctx context.Context, service tierkvv1.KVClient) error {
+	checkWriteBudget(t, refusedWriteCode, func(ctx context.Context, service tierkvv1.KVClient) error {
 		_, err := service.BatchWrite(ctx, batch)
 		return err
 	})
 }
 
+func TestKeysOfBatchGetsStayWithinMemoryLimit(t *testing.T) {
+	batch := &tierkvv1.BatchGetRequest{}
+	for index := range 270 {
+		batch.Keys = append(batch.Keys, fmt.Appendf(nil, "held%04000d", index))
+	}
+	checkWriteBudget(t, codes.Unavailable, func(ctx context.Context, service tierkvv1.KVClient) error {
+		_, err := service.BatchGet(ctx, batch)
+		return err
+	})
+}
+
 // checkWriteBudget calls sendWrite concurrently. Each call must need at least 1 MiB, and write keys with the prefix "held".
-func checkWriteBudget(t *testing.T, sendWrite func(context.Context, tierkvv1.KVClient) error) {
+func checkWriteBudget(t *testing.T, refusalCode codes.Code, sendWrite func(context.Context, tierkvv1.KVClient) error) {
 	const memoryLimit, valueSize = 32 << 20, 1 << 20
 	const callCount, maxAcceptedCount = 2 * memoryLimit / valueSize, memoryLimit/writeBudgetDivisor/valueSize + 1
 	cluster, listener := rpctest.StartCluster(t), rpctest.Listen(t)
@@ -76,7 +87,7 @@ func checkWriteBudget(t *testing.T, sendWrite func(context.Context, tierkvv1.KVC
 	for refusedCount := range callCount - maxAcceptedCount {
 		select {
 		case err := <-results:
-			requireCode(t, err, refusedWriteCode)
+			requireCode(t, err, refusalCode)
 		case <-timeout:
 			t.Fatalf("the node holds %d writes, expected at most %d", callCount-refusedCount, maxAcceptedCount)
 		}
@@ -192,5 +203,22 @@ func TestLargeBatchesAreCountedBeforeTheyAreAdmitted(t *testing.T) {
 		if budget := account.budget; budget.usedSize != 0 || budget.usedReserveSize != 0 || budget.calls.Len() != 0 {
 			t.Errorf("%s: %d calls and %d bytes remain, expected none", name, budget.calls.Len(), budget.usedSize+budget.usedReserveSize)
 		}
+	}
+}
+
+func TestCallsOfAllConnectionsAreBounded(t *testing.T) {
+	const method = tierkvv1.KV_Put_FullMethodName
+	budget, admittedCount := &writeBudget{capacity: 1}, 0
+	for connectionIndex := range 20 {
+		account := &writeAccount{budget: budget, calls: map[uint32]*writeCall{}}
+		for streamID := uint32(0); streamID < maxConcurrentCalls && account.checkCallCount(method) == nil; streamID++ {
+			account.openCall(t.Context(), method, streamID)
+		}
+		if admittedCount += len(account.calls); len(account.calls) == 0 {
+			t.Errorf("the calls of other connections leave none for connection %d", connectionIndex)
+		}
+	}
+	if admittedCount < maxConcurrentCalls || admittedCount > maxConcurrentCalls*5/4 {
+		t.Errorf("%d calls were admitted, expected %d and at most a quarter more", admittedCount, maxConcurrentCalls)
 	}
 }
