@@ -73,7 +73,7 @@ Three nodes with 1 GiB each shared one CPU of a busy machine, and had 200 ranges
 Shedding has a cost: where 0.3 survived without it, it acknowledged 13% to 15% more, presumably by larger batches and no retries.
 [Unary gRPC calls](bugs/unary-overload-loses-outcomes.md) bypassed it. The RESP and gRPC runs were read back: no acknowledged write was missing, and no refused one present.
 
-With 3,000 RESP connections, 74% of a node's CPU time went to `Pipeline.runTick`, which checks every waiting write every 50 ms (`TestKnownIssueWaitingPipelinesConsumeCPU`).
+With 3,000 RESP connections, 74% of a node's CPU time went to `Pipeline.runTick`, which checked every waiting write every 50 ms ([since fixed](bugs/waiting-pipelines-consume-cpu.md)).
 Avoiding its allocations did not help: 70,546 acknowledged and 198,890 unknown. A longer tick was rejected, since it also ends the writes of revoked users and of clients that have timed out.
 
 With 100 ms added to every sync of all nodes, three `Writer`s loaded 2,768,397 values of 128 or 4,096 bytes without an error.

@@ -34,7 +34,7 @@ A later run began while other work took most of that CPU, and had 414,181 unknow
 
 **What remains.** A node that gets no CPU at all for 500 ms without having been overloaded, or for 3 s in any case, looks like a paused one, and its ranges fail over.
 A node that loses CPU time during an overload has admitted too much, and its clients' predictions are too short. In simulated time, a half, a third and a quarter of the former CPU time
-left 506, 2,900 and 15,379 of 160,000 puts unknown (`TestKnownIssueCPULossInOverloadLosesOutcomes`).
+left 506, 2,900 and 15,379 of 160,000 puts unknown, until the window [followed the latency](cpu-loss-in-overload.md).
 The load of `TestOverloadIsRefusedWithoutElections` once failed in 2 of 40 schedules, and after replication streams in 6 of 16: some puts ended as unknown, or over a tenth of the refusals took more than 1 s.
 A request with a timeout of 10 s was queued for a predicted 5 s and retried until 3.75 s remained, so most that a node shed once were refused late, and the last attempts had too little time.
 It is now queued for a predicted 2.5 s and retried until 5 s remain. Late refusals fell from about 9.5% to 3.7% at the same rate, and 40 of 40 schedules pass. A timeout of 30 s allows a queue of 22.5 s instead of 24.

@@ -1,17 +1,19 @@
-# Batches, idle connections, scans and large writes exceeded `--memory-limit`
+# Three kinds of request exceeded the memory limit (fixed)
 
-Found by a model-run check of the limits, of the clients and of storage.
+**Found by** model-run tests, without a fault.
 
-**Symptom.** One `BatchGet` took 2.1 GiB and one `MGET` 1.0 GiB of 512 MiB. With 256 MiB, 400 idle connections kept 2.0 GiB, a scan took 675 MiB, and 120 `SET`s of 4 MiB took 395 MiB.
+| Load | Cause | Fix | Peak before and after, MiB |
+|---|---|---|---|
+| 32 `BatchGet` requests of 32 MB | Only the messages of writes had a budget. | These have one too. | 862 to 1,021; 413 of 512 |
+| Atomic writes whose 16 newest-wins puts are all skipped | Each skipped put keeps a deduplication record for 10 s, and adds no byte that admission counts. | A leader bounds their rate by its memory limit. | 203 to 273; 150 of 192 |
+| 150 gRPC connections with 1,000 small puts each | Nothing bounded the calls of all connections. | A count, with a reserve that no connection can exhaust. | 465; 183 to 189 of 256 |
 
-**Cause.** Limits on values were checked between windows, and an overdraft admitted any size. A connection kept its steps. Each input of a merge kept its last block. The RESP input budget was fixed.
+**Wrong guess.** With the count alone, the third load still took 341 and 542 MiB. gRPC does not cancel the context of a call that a tap refuses, so its timer stays until the call's deadline: 500 bytes for each refusal.
+The [limit on unary calls](unary-overload-loses-outcomes.md) had that cost too. Beyond a budget, a handler now refuses instead, and a connection with 16 such calls pauses its reading.
+Calls that a tap refuses for their credentials or cluster are still retained.
 
-**Fix.** Values count toward the limit as they arrive, and only the first undelivered command may overdraw. Steps return to a pool. A merge skips overwritten large values at once, and iterators drop large buffers. RESP budgets follow the memory limit.
+**Rejected.** One record with the set of skipped puts. Records are replicated state, so it needs a new format; the rate needs none.
 
-**Rejected.** Only dropping passed blocks fixed forward scans. In reverse the bounds are inexact, and all inputs loaded the value before the first was returned. Only shrinking the input budget would let connections each hold a part and wait for more, hence its overdraft.
+**Cost.** At 192 MiB, a leader skips 35,000 puts a second beyond one in each write. A burst above 5,120 concurrent unary writes at 256 MiB gets refusals.
 
-**Open.** Writes of 4 MiB exceed the minimum limit of 128 MiB: a profile shows up to 144 MB live, mostly in pooled and growing byte buffers.
-
-**Cost.** Below 512 MiB, a command may read less than 128 MiB. Blocks above 256 KiB are read without a pooled buffer.
-
-**Tests.** `TestValuesOfACommandAreBoundedAfterSmallOnes`, `TestIdleConnectionsKeepNothingOfTheirLastBatch`, `TestLargeCommandsInProgressAreBoundedByTheMemoryLimit`, `TestMergeKeepsNoBlocksOfOverwrittenValues`; `TestKnownIssueLargeWritesExceedMinimumMemoryLimit` is expected to fail.
+**Tests.** `TestKeysOfBatchGetsStayWithinMemoryLimit`, `TestRecordsOfSkippedPutsStayWithinMemoryLimit`, `TestCallsOfAllConnectionsAreBounded` and `TestRefusalsBeyondTheRetentionBudgetGoToHandlersAndPauseTheConnection`.

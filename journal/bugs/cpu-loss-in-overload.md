@@ -1,0 +1,24 @@
+# A node that lost CPU time in an overload ended writes as unknown (fixed up to a loss of two thirds)
+
+**Found by** the work on [load shedding](overload-loses-outcomes.md), which blamed the leader's limit and the router's prediction.
+
+**Cause.** A trace of the windows showed another. The throttle reopened its window with time, tenfold in a second, from 1 s after the last refusal. A node that has slowed down sends its refusals late, so it was flooded just then, and latency rose to 18 s.
+
+**Fix.** While the throttle is active, each write that is answered more than 750 ms above the base latency shrinks the window, and only fast answers reopen it. If the smallest window is still slow, that latency becomes the base, so a slow disk does not keep the window closed.
+
+Unknown outcomes among 160,000 puts in simulated time, with the loss at different moments:
+
+| Router | A third of the CPU time | A quarter | Runs of a steady overload with a transfer or an election |
+|---|---|---|---|
+| Before | 1,439 to 2,238 | 2,763 to 17,278 | 0 of 24 |
+| Slow answers shrink the window for 3 s after a refusal | 2 of 6 runs, up to 108 | 5 of 6, up to 759 | |
+| For 10 s, in proportion to the delay | 2 of 6, up to 209 | 6 of 6, up to 415 | |
+| Without a time limit, and reopened by answers; target of 500 ms | 0 of 60 | 5 of 60, up to 80 | 4 of 24 |
+| The same with 750 ms (chosen) | 0 of 40 | 12 of 40, up to 633 | 0 of 24 |
+| The same with 1 s | 3 of 40 | 26 of 40, up to 2,939 | 0 of 24 |
+
+With a time limit, the window reopened because the paced node no longer refused anything. At 500 ms, the nodes at times did not count as overloaded, and exchanged leaderships. The rate of the steady overload is about 2,380 puts/s, against 2,360 before.
+
+**What remains.** A write that is in flight at the loss may have only 5 s left. No sender can prevent that from being too little after a large enough loss.
+
+**Tests.** `TestCPULossInOverloadKeepsOutcomes`, which allows 1% for a quarter of the CPU time and none otherwise, and `TestThrottleReopensAlthoughSlowDiskKeepsLatencyHigh`.
