@@ -23,9 +23,20 @@ A call with its buffer has ten cache lines. The session's core acquired them, an
 - The key is gone at apply. If a split has moved it, the redirect names the range that follows, which can cost one more attempt.
 
 At first only a frame's compact puts were batched. The simulator's frames mostly have one put, so it needed 187 and 82 seeds for two planted bugs.
-A frame's first put is now batched too, which makes every seed and test run this path.
+A frame's first put is now batched too, which makes every seed and test run this path. They are found within 1 and 4 seeds.
 
 ## Gain
+
+The dense job at 1,000,000 puts/s on a quiet machine and tmpfs, in ns per put by `perf`, with one window of 13 s for each row. The builds differ only as named.
+
+| Build | gRPC's reader | Decoding and submitting | Admission and frame | Completion | Sender and gRPC's writer | Flush, unchanged | Total |
+|---|---|---|---|---|---|---|---|
+| Calls | 142 | 318 | 518 | 157 | 252 | 1,239 | 9,060 |
+| Batches | 145 | 174 | 499 | 99 | 240 | 1,362 | 9,220 |
+| Batches, and larger response frames | 139 | 171 | 463 | 100 | 220 | 1,284 | 9,020 |
+
+So batches save **about 0.25 µs** in their own columns, which is less than the total varies between runs. Near saturation the whole path had cost 1.4 µs, not 1.7.
+Of what remains, 0.4 µs is gRPC and its system calls, and 0.5 µs the leader's first visit to a replica that is not in the cache.
 
 One node with 4,000 ranges and its generator on three cores of a busy machine, without a compiler profile, in ns per put by `perf`.
 The two runs at 100,000 ran at the same time. The builds at 280,000 also differ by staged entries.
@@ -42,10 +53,11 @@ All columns include the calls of the reads, which are 3% of the requests.
 
 ## No gain
 
-Each was one or two runs at 280,000 puts/s.
+The first is the last row of the quiet runs. The others were one or two runs at 280,000 puts/s.
 
 | Change | Result |
 |---|---|
+| With 512 writes outstanding, responses wait for a quarter of them or 2 ms, reads too | 5,384 socket writes a second against 5,515, and about 10 ns |
 | Encoding a put without a `rangestate.Write` on the stack | The instruction that copied it had 15 ns per put. The wait moved to the next store. |
 | Prefetching the worker's buffer ahead of the copy | About 10 ns |
 | Prefetching the free ends of the queues of calls and proposals | None |
@@ -63,3 +75,6 @@ With a live heap of 0.7 GB, that was a collection every 7 s at a million puts a 
 
 - `bench layout` and `bench meters` now reserve and map the heap in advance, as scheduled runs did. The job and the checker are unchanged.
 - A `Writer` that was never idle kept all the writes of its largest backlog, which every collection then marked. It now discards one for every four new writes.
+
+With both, the generator offered 1,000,000 puts/s on 3.9 to 4.6 cores, with a lag of 2.0 to 2.4 ms at p99 and at most 17 ms. They were not measured apart.
+It offered 1,250,000 on 6.6 of its 16 cores, which the nodes did not sustain. 1,350,000 was not run.
