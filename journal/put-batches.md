@@ -29,14 +29,14 @@ A frame's first put is now batched too, which makes every seed and test run this
 
 The dense job at 1,000,000 puts/s on a quiet machine and tmpfs, in ns per put by `perf`, with one window of 13 s for each row. The builds differ only as named.
 
-| Build | gRPC's reader | Decoding and submitting | Admission and frame | Completion | Sender and gRPC's writer | Flush, unchanged | Total |
+| Build | gRPC's reader | Decoding and submitting | Admission and proposal | Completion | Sender and gRPC's writer | Flush, unchanged | Total |
 |---|---|---|---|---|---|---|---|
 | Calls | 142 | 318 | 518 | 157 | 252 | 1,239 | 9,060 |
 | Batches | 145 | 174 | 499 | 99 | 240 | 1,362 | 9,220 |
 | Batches, and larger response frames | 139 | 171 | 463 | 100 | 220 | 1,284 | 9,020 |
 
 So batches save **about 0.25 µs** in their own columns, which is less than the total varies between runs. Near saturation the whole path had cost 1.4 µs, not 1.7.
-Of what remains, 0.4 µs is gRPC and its system calls, and 0.5 µs the leader's first visit to a replica that is not in the cache.
+Of what remains, 0.4 µs is gRPC and its system calls, and 0.5 µs the leader's first visit to a replica, in a flat profile.
 
 One node with 4,000 ranges and its generator on three cores of a busy machine, without a compiler profile, in ns per put by `perf`.
 The two runs at 100,000 ran at the same time. The builds at 280,000 also differ by staged entries.
