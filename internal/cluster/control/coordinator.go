@@ -23,6 +23,8 @@ const (
 	planPausePerRange = 5 * time.Microsecond
 	// planPauseFactor times the duration of a plan also follows it, so that planning leaves most of a core to the node's ranges.
 	planPauseFactor = 12
+	// From a queue delay of busyDelay on, that pause is busyPauseFactor times as long. Reports come only twice a second anyway.
+	busyDelay, busyPauseFactor = 10 * time.Millisecond, 3
 	// maxPlanDurationPerRange bounds what a pause of the process or a step of its clock adds to that duration.
 	maxPlanDurationPerRange = 20 * time.Microsecond
 	// idlePauseFactor lengthens the pause when nothing has happened.
@@ -150,6 +152,9 @@ func (c *coordinator) runLoop() {
 		rangePool.ClearAndRecycle(cluster.Ranges)
 		now := c.Scheduler.Now()
 		costPause := planPauseFactor * min(now.Sub(cluster.Now), time.Duration(len(cluster.Ranges))*maxPlanDurationPerRange)
+		if c.Admission.Delays.GetRange().High >= busyDelay {
+			costPause = max(costPause, min(busyPauseFactor*costPause, monitorInterval))
+		}
 		idlePause := max(pause*idlePauseFactor, 2*costPause)
 		pause = max(pause, costPause)
 		deadline := now.Add(idlePause + time.Duration(c.Host.CountSkippableScans())*monitorInterval)
