@@ -36,6 +36,8 @@ const (
 	fewLeadersShare = 5.0 / 6
 	// A step has shown its effect once at most 1/stragglerDivisor of its transfers are running.
 	stragglerDivisor = 8
+	// A round that finds nothing to transfer is followed by up to maxSkippedRounds without a listing.
+	maxSkippedRounds = 3
 	transferTimeout  = 3 * time.Second
 )
 
@@ -82,31 +84,35 @@ func (b *Balancer) loadShedShare() float32 { return math.Float32frombits(b.shedS
 func (b *Balancer) setShedShare(share float32) { b.shedShare.Store(math.Float32bits(max(share, 0))) }
 
 func (b *Balancer) runLoop() {
-	for roundIndex, stepCount := 0, 0; ; roundIndex++ {
+	var stepCount, planIndex int
+	for roundIndex := 0; ; roundIndex++ {
 		b.sleepTicks(roundTicks - measurementTicks)
 		// Listing thousands of leaders takes milliseconds, so only an imbalance causes it.
+		isImbalanced := len(listReceivers(b.describeNodes())) > 0 && b.Host.GetSystemState().Settings.AutoBalance
 		var counts map[keyspace.RangeID]uint64
-		if len(listReceivers(b.describeNodes())) > 0 && b.Host.GetSystemState().Settings.AutoBalance {
+		if isImbalanced && roundIndex >= planIndex {
 			counts = b.countOperations()
 		}
 		startTime := b.Scheduler.Now()
 		b.sleepTicks(measurementTicks)
 		self, peers := b.describeNodes()
-		if receivers := listReceivers(self, peers); counts != nil && len(receivers) > 0 {
+		if receivers := listReceivers(self, peers); isImbalanced && len(receivers) > 0 {
 			if int(b.runningCount.Load()) > stepCount/stragglerDivisor {
 				// The imbalance lasts, but the last step has not shown its effect yet.
 				roundIndex--
-			} else {
+			} else if counts != nil {
 				elapsed := max(b.Scheduler.Now().Sub(startTime), admission.DelayTickInterval)
 				transfers := planTransfers(self, b.measureRanges(counts, elapsed), receivers, roundIndex)
-				stepCount = len(transfers)
+				if stepCount = len(transfers); stepCount == 0 {
+					planIndex = roundIndex + 1 + min(roundIndex, maxSkippedRounds)
+				}
 				b.startTransfers(transfers)
 			}
 			b.remainingOverloadRounds.Store(overloadRounds)
 			continue
 		}
 		b.remainingOverloadRounds.Store(max(b.remainingOverloadRounds.Load()-1, 0))
-		if roundIndex = -1; b.remainingOverloadRounds.Load() == 0 && canAcceptLeaders(self, peers) {
+		if roundIndex, planIndex = -1, 0; b.remainingOverloadRounds.Load() == 0 && canAcceptLeaders(self, peers) {
 			b.setShedShare(b.loadShedShare() - recoveryStep)
 		}
 	}

@@ -17,10 +17,6 @@ const maxCatchUpSendDelay = 5 * time.Millisecond
 // minQueueingDelay is a round trip that distance does not explain.
 const minQueueingDelay degradation.Milliseconds = 500
 
-// A receiver's queue delay of catchUpDelay halves the rate of its backlog, since the ranges that it leads wait behind
-// those entries. maxCatchUpSlowdown lets the catch-up end on a node that stays busy.
-const catchUpDelay, maxCatchUpSlowdown = 10 * time.Millisecond, 8
-
 // deferredAppends spreads a worker's appends to members that are behind over time, so that the node sends them within snapshot_rate.
 type deferredAppends struct {
 	limiter admission.RateLimiter
@@ -71,20 +67,19 @@ func (s *hostedReplica) AdmitBacklog(to keyspace.NodeID, byteCount int64, canWai
 		return false
 	}
 	w.backlog.receiverDelay = m.getNodeHealth(to).QueueDelay.High
-	w.backlog.limiter.AddCost(w.now, w.getBacklogDuration(byteCount))
+	w.backlog.limiter.AddCost(w.now, w.getBacklogDuration(byteCount, m.getSenderSlowdown()))
 	return true
 }
 
 // getBacklogDuration returns the time over which the worker spreads byteCount bytes of backlog.
-func (w *worker) getBacklogDuration(byteCount int64) time.Duration {
-	delayRatio := float64(w.backlog.receiverDelay) / float64(catchUpDelay)
-	slowdown := min(1+delayRatio*delayRatio, maxCatchUpSlowdown)
+func (w *worker) getBacklogDuration(byteCount int64, minSlowdown float64) time.Duration {
+	slowdown := max(computeSlowdown(w.backlog.receiverDelay, maxReceiverSlowdown), minSlowdown)
 	return time.Duration(slowdown * float64(w.manager.getTransferDuration(byteCount*w.countBacklogSenders())))
 }
 
 func (s *hostedReplica) CreditBacklog(byteCount int64) {
 	w := s.worker
-	w.backlog.limiter.AddCost(w.now, -w.getBacklogDuration(byteCount))
+	w.backlog.limiter.AddCost(w.now, -w.getBacklogDuration(byteCount, 1))
 }
 
 // resumeBacklogs lets waiting replicas send for as long as the allowance lasts.
@@ -101,7 +96,7 @@ func (w *worker) resumeBacklogs() {
 
 // chargeCatchUp counts the bytes of a snapshot to a voter against this node's snapshot_rate.
 func (m *Manager) chargeCatchUp(byteCount int64) {
-	o, duration := &m.outgoingSnapshots, m.getTransferDuration(byteCount)
+	o, duration := &m.outgoingSnapshots, time.Duration(m.getSenderSlowdown()*float64(m.getTransferDuration(byteCount)))
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.catchUpLimiter.AddCost(m.Scheduler.Now(), duration)

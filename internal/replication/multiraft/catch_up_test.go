@@ -119,19 +119,33 @@ func TestReturnedNodeLeadsWhileItCatchesUp(t *testing.T) {
 	})
 }
 
-func TestCatchUpYieldsToABusyReceiverAndEnds(t *testing.T) {
+// The backlog alone takes at most 6 s. Simulated tasks take no time, so the test reports the delays.
+func TestCatchUpYieldsToBusyNodesAndEnds(t *testing.T) {
 	const rangeCount = 24
-	runCluster(t, nodetest.Options{Settings: []string{"snapshot_rate=64KiB"}}, func(c testCluster) {
-		follower := c.restartBehind(rangeCount, 16<<10)
-		startTime := c.Now()
-		// The backlog alone takes at most 6 s. Simulated tasks take no time, so the test reports the delay.
-		for ; !follower.IsReady() && c.Now().Sub(startTime) < time.Minute; c.Sleep(50 * time.Millisecond) {
-			if controller := follower.GetAdmission(); controller != nil {
-				controller.ObserveQueueDelay(c.Now(), 40*time.Millisecond)
-			}
-		}
-		if duration := c.Now().Sub(startTime); duration < 15*time.Second || !follower.IsReady() {
-			t.Errorf("after %s the follower's readiness is %v, expected it from 15 s to a minute", duration, follower.IsReady())
-		}
-	})
+	for name, test := range map[string]struct {
+		isReceiverBusy bool
+		writeBytes     int
+		maxDuration    time.Duration
+	}{"receiver": {true, 0, time.Minute}, "sender": {false, 0, 2 * time.Minute}, "sender with writes": {false, 1 << 10, 3 * time.Minute}} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, nodetest.Options{Settings: []string{"snapshot_rate=64KiB"}}, func(c testCluster) {
+				follower := c.restartBehind(rangeCount, 16<<10)
+				keys, _ := listRangeKeys(rangeCount)
+				startTime := c.Now()
+				for index := 0; !follower.IsReady() && c.Now().Sub(startTime) < test.maxDuration; index++ {
+					for _, member := range c.Nodes {
+						if controller := member.GetAdmission(); controller != nil && (member == follower) == test.isReceiverBusy {
+							controller.ObserveQueueDelay(c.Now(), 40*time.Millisecond)
+						}
+					}
+					if c.Sleep(50 * time.Millisecond); test.writeBytes > 0 {
+						c.PutValue(newRandomValue(test.writeBytes), keys[index%rangeCount])
+					}
+				}
+				if duration := c.Now().Sub(startTime); duration < 15*time.Second || !follower.IsReady() {
+					t.Errorf("after %s the follower's readiness is %v, expected it from 15 s to %s", duration, follower.IsReady(), test.maxDuration)
+				}
+			})
+		})
+	}
 }

@@ -73,6 +73,7 @@ type Manager struct {
 	copiedRecords             copiedRecords
 	changeLog                 changeLog
 	outgoingSnapshots         outgoingSnapshots
+	peerReturns               peerReturns
 	snapshotLimiter           snapshotLimiter
 	backfills                 backfillQueue
 	coldMembers               coldMembers
@@ -175,6 +176,7 @@ func (m *Manager) IsNodeAlive(nodeID keyspace.NodeID) bool {
 }
 
 func (m *Manager) handlePeerEvent(nodeID keyspace.NodeID, event peer.Event) {
+	m.peerReturns.recordEvent(m.Scheduler.Now(), nodeID, event)
 	for _, w := range m.workers {
 		w.enqueuePeerChange(peerChange{nodeID: nodeID, hasRestarted: event == peer.Restarted})
 	}
