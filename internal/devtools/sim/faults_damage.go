@@ -5,6 +5,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
 )
 
@@ -35,6 +37,8 @@ func (c *cluster) flipBits() {
 		if m = c.drawMachine(); !c.claimDamage(m) {
 			return
 		}
+	} else if m.getNodeID() == c.unmountedNodeID && c.hasVoterWithoutDisk(m) {
+		return
 	}
 	c.hasFlippedBits = true
 	directory := drawItem(c.random, "checkpoints", "tables", "tables", "wal", "cache")
@@ -51,6 +55,21 @@ func (c *cluster) flipBits() {
 	if drawBool(c.random) {
 		m.holdNode(false)()
 	}
+}
+
+// hasVoterWithoutDisk reports whether a range of m's node also counts on a node that runs on no machine.
+// That may be the one which ran on m while its disk was unmounted, so damage to m would be the range's second.
+func (c *cluster) hasVoterWithoutDisk(m *machine) bool {
+	for _, other := range c.machines {
+		other.recordRoutes()
+	}
+	isGone := func(nodeID keyspace.NodeID) bool {
+		return !slices.ContainsFunc(c.machines, func(other *machine) bool { return other.getNodeID() == nodeID })
+	}
+	return slices.ContainsFunc(c.newestRoutes.List(keyspace.Span{}), func(route kv.Route) bool {
+		nodeIDs := route.Descriptor.ListNodes()
+		return slices.Contains(nodeIDs, m.getNodeID()) && slices.ContainsFunc(nodeIDs, isGone)
+	})
 }
 
 func (c *cluster) wipeDisk() {
