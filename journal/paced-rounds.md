@@ -48,7 +48,7 @@ A third of the simulator's seeds change each node's period ten times a second. I
 - **The per-round costs are 3 µs.** They are at 600,000 puts/s, where nobody needs them. At 900,000, busy senders and a busy WAL already join their work, and removing three quarters of all rounds, syncs and writes saves 0.7 µs.
 - **Larger batches make the workers cheaper.** Staggered rounds have a fifth of the batches, and saved nothing. The gain is in system calls and wake-ups.
 - **Shorter rounds give a part of the gain at a moderate load.** The first version began with 0.5 ms at half of the CPU time, which on four cores only added 2.4 ms.
-- **Pacing shortens the tail.** It does not; garbage collections cause that.
+- **Pacing shortens the tail.** It does not; [garbage collections](collection-backlog.md) cause most of it.
 
 ## Not built, or not kept
 

@@ -83,6 +83,7 @@ func (m *machine) runNode(process *sched.Process) error {
 	if c.scenario.HasPacedRounds {
 		tuning.Raft.GetRoundPeriod = func() time.Duration { return drawItem(process.Random(), 0, time.Millisecond/2, 2*time.Millisecond) }
 	}
+	process.SetMarkingHeap(c.scenario.HasCollections)
 	started, err := node.Start(
 		node.Config{
 			Address: m.address, Join: c.listAddresses(), MemoryLimit: c.scenario.MemoryLimit, DiskLimit: cmp.Or(m.diskLimit, c.scenario.DiskLimit),

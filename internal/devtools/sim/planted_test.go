@@ -43,6 +43,9 @@ var plantedBugs = []struct {
 	{"a paced round releases its own acknowledgements", []sourceEdit{
 		{"replication/multiraft/worker.go", "w.submitOutput(&w.outbox, hasRecord)", "if w.submitOutput(&w.outbox, hasRecord); w.round.period != 0 { w.submitOutput(&w.current.outbox, false) }"},
 	}},
+	{"postponed requests share the memory of the inbox", []sourceEdit{
+		{"replication/multiraft/postponement.go", "bytepool.Take(len(events.messageData))", "events.messageData[:0]"},
+	}},
 	{"count the leader's frame before its sync", []sourceEdit{
 		{"replication/multiraft/stream_send.go", "w.current.frames = append(w.current.frames, frame.sent)", "sender.window.recordSync(frame.sent)"},
 	}},

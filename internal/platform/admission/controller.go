@@ -55,6 +55,7 @@ type Controller struct {
 	maxQueueDelay         time.Duration
 	batchShare, scanShare batchShare
 	lastRequestTime       time.Time
+	collectionBacklog     collectionBacklog
 }
 
 // NewController returns the Controller of a node whose workerCount workers report their delays. metrics may be nil.
@@ -103,6 +104,9 @@ func (c *Controller) ObserveQueueDelay(now time.Time, delay time.Duration) {
 	defer c.mutex.Unlock()
 	c.maxQueueDelay = max(c.maxQueueDelay, delay)
 	c.Delays.observeDelay(delay)
+	if c.scheduler.IsMarkingHeap() {
+		c.collectionBacklog.observeMarkPhase(now, delay)
+	}
 	c.addDelay(now, delay)
 }
 

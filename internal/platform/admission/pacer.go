@@ -89,6 +89,8 @@ func (c *Controller) chargeClass(class *classState, runTime time.Duration) (wait
 	class.limiter.AddCost(now, time.Duration(float64(runTime)/cores))
 	if wait = class.limiter.GetWait(now); wait > 0 && class.isBatchJob {
 		class.lastWaitTime, class.batchShare.lastWaitTime = now, now
+	} else if !class.isBatchJob && spareShare == 0 && c.collectionBacklog.isActive(now) {
+		wait = max(wait, backlogPause)
 	}
 	return wait, class.guaranteedCores
 }

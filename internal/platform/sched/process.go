@@ -18,7 +18,7 @@ type Process struct {
 	tasks        []*task
 	suspended    []*task // runnable, but the process is paused
 
-	isPaused, isKilled, hasPanicked bool
+	isPaused, isKilled, hasPanicked, isMarkingHeap bool
 }
 
 // Go implements Scheduler. It does nothing once the process is killed.
@@ -59,6 +59,12 @@ func (p *Process) Yield() { p.Sleep(0) }
 
 // YieldToNetwork implements Scheduler.
 func (p *Process) YieldToNetwork() { p.Yield() }
+
+// IsMarkingHeap implements Scheduler.
+func (p *Process) IsMarkingHeap() bool { return p.isMarkingHeap }
+
+// SetMarkingHeap sets the result of IsMarkingHeap.
+func (p *Process) SetMarkingHeap(isMarking bool) { p.isMarkingHeap = isMarking }
 
 // NewSignal implements Scheduler.
 func (p *Process) NewSignal() Signal { return &simulatedSignal{process: p} }

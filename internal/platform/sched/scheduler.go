@@ -26,6 +26,8 @@ type Scheduler interface {
 	YieldToNetwork()
 	// GetCPUTimePerCore returns the process's CPU time, divided by the number of cores that it may use.
 	GetCPUTimePerCore() time.Duration
+	// IsMarkingHeap reports whether a garbage collection is in its mark phase, which takes about half of the CPU time.
+	IsMarkingHeap() bool
 	// NewSignal returns a signal that is not set.
 	NewSignal() Signal
 	// Random returns a generator that all tasks may share. It is unpredictable in production.

@@ -18,6 +18,15 @@ func IsRejectedAppend(encoded []byte) bool {
 	return len(encoded) > 0 && encoded[0] == byte(MessageAppendResponse)|rejectedFlag
 }
 
+// IsLeaderRequest reports whether encoded starts with an append, a heartbeat or a request to campaign, which only a leader sends.
+func IsLeaderRequest(encoded []byte) bool {
+	if len(encoded) == 0 {
+		return false
+	}
+	kind := MessageKind(encoded[0] &^ compactFlag)
+	return kind == MessageAppend || kind == MessageHeartbeat || kind == MessageTimeoutNow
+}
+
 // AppendMessage appends the encoding of message to buffer.
 func AppendMessage(buffer []byte, message *Message) []byte {
 	if hasCompactForm(message) {

@@ -95,7 +95,11 @@ func (w *worker) enqueuePeerChange(change peerChange) {
 
 // isBacklogged reports whether a worker's messages fill a quarter of its inbox.
 func (m *Manager) isBacklogged() bool {
-	return slices.ContainsFunc(m.workers, func(w *worker) bool { return w.queuedMessageBytes.Load() > m.getInboxLimit()/4 })
+	return slices.ContainsFunc(m.workers, (*worker).isBacklogged)
+}
+
+func (w *worker) isBacklogged() bool {
+	return w.queuedMessageBytes.Load() > w.manager.getInboxLimit()/4
 }
 
 func (m *Manager) getInboxLimit() int64 { return m.MemoryLimit / 32 / int64(len(m.workers)) }

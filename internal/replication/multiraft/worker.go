@@ -57,6 +57,9 @@ type worker struct {
 	publishedUpdateCount atomic.Int64
 	round                pacedRound
 
+	// postponed holds the leaders' requests of earlier rounds, oldest first. Only the worker's task uses it.
+	postponed []inbox
+
 	inboxMutex sync.Mutex
 	inbox      inbox
 
@@ -145,8 +148,7 @@ func (w *worker) runLoop() {
 		w.inboxMutex.Lock()
 		events, w.inbox = w.inbox, events
 		w.inboxMutex.Unlock()
-		wakeAt := w.processEvents(events, startTime)
-		w.queuedMessageBytes.Add(-int64(len(events.messageData)))
+		wakeAt := w.processRound(events, startTime)
 		clear(events.calls)
 		events = inbox{calls: events.calls[:0], messages: events.messages[:0], messageData: bytepool.Reset(events.messageData)}
 		w.endRound(startTime)
@@ -154,13 +156,34 @@ func (w *worker) runLoop() {
 	}
 }
 
-// processEvents runs one or more batches. It returns the result of the last batch.
-func (w *worker) processEvents(events inbox, startTime time.Time) (wakeAt time.Time) {
-	m := w.manager
+// processRound handles the events that it does not postpone, and some that were postponed. It returns the result of the last batch.
+func (w *worker) processRound(events inbox, startTime time.Time) (wakeAt time.Time) {
+	var queueDelay time.Duration
 	if !events.queuedAt.IsZero() {
 		// The pause between paced rounds is no sign of a lack of CPU.
-		m.Admission.ObserveQueueDelay(startTime, min(startTime.Sub(events.queuedAt), startTime.Sub(w.round.pauseEnd).Abs()))
+		queueDelay = min(startTime.Sub(events.queuedAt), startTime.Sub(w.round.pauseEnd).Abs())
+		w.manager.Admission.ObserveQueueDelay(startTime, queueDelay)
 	}
+	mayPostpone := w.postponeRequests(&events, startTime)
+	wakeAt = w.processEvents(events)
+	dueCount := w.countDueRequests(startTime, mayPostpone, queueDelay)
+	for _, resumed := range w.postponed[:dueCount] {
+		wakeAt = w.processEvents(inbox{messages: resumed.messages, messageData: resumed.messageData})
+		bytepool.Recycle(resumed.messageData)
+	}
+	if w.postponed = slices.Delete(w.postponed, 0, dueCount); len(w.postponed) > 0 {
+		w.manager.releaseRoundOutput(w.round.periodStart.Load())
+		// The worker has work left, but must let its senders and the readers of the sockets run.
+		w.manager.Scheduler.SleepPrecisely(resumePause)
+		w.signal.Notify()
+	}
+	return wakeAt
+}
+
+// processEvents runs one or more batches. It returns the result of the last batch.
+func (w *worker) processEvents(events inbox) (wakeAt time.Time) {
+	m := w.manager
+	defer w.queuedMessageBytes.Add(-int64(len(events.messageData)))
 	for wakeAt = w.processBatch(events.takeBatch()); !events.isEmpty(); wakeAt = w.processBatch(events.takeBatch()) {
 		m.releaseRoundOutput(w.round.periodStart.Load())
 		// The WAL writer and the senders that the batch woke are queued behind this task.

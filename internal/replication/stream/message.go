@@ -57,6 +57,9 @@ func DecodeMessage(data []byte) (Message, error) {
 	return message, nil
 }
 
+// IsFrame reports whether encoded is a MessageFrame.
+func IsFrame(encoded []byte) bool { return len(encoded) > 0 && MessageKind(encoded[0]) == MessageFrame }
+
 // AcceptedSet has a bit for each append of a frame that a follower has synced as part of that frame. It answers the others one by one.
 type AcceptedSet []byte
 
