@@ -20,6 +20,6 @@ The rate of attempts therefore grew with the backlog. Forwarding nodes use the s
 A member is also sent alone every 4 s, so that it learns of a refusal that has become final, and every second if it is in doubt. It is not sent just before its deadline, since oldest-first release would otherwise end a long backlog as unknown.
 
 **Measured.** Three nodes on two CPUs, 6,000 ranges, 60,000 puts/s and a bucket outage until the disks were full; one run each. Attempts at the limit fell from 430,000 to 131,000 a second: one at the start of each put, and one after its wait of 1 s.
-The nodes then used 1.2 to 1.3 cores in both runs, and needed about 25 s after the outage to work off the backlog in both. That fell to 8 s only with the changes to leaders and reclamation that followed.
+The nodes then used 1.2 to 1.3 cores in both runs, and needed about 25 s after the outage to work off the backlog in both. A later build, with many other changes, needed 8 s.
 
 **Tests.** `retry_group_test.go` in internal/routing/router.

@@ -290,10 +290,13 @@ func (c *connection) finishHandshake(response *kv.Response) {
 	}
 }
 
-// takeQueued requires the mutex.
+// takeQueued renews each deadline first. It requires the mutex.
 func (c *connection) takeQueued(isSelected func(*Operation) bool) (selected []*Operation) {
 	for class := range classCount {
-		selected = c.queued.takeSelected(selected, class, isSelected)
+		selected = c.queued.takeSelected(selected, class, func(operation *Operation) bool {
+			c.renewDeadline(operation)
+			return isSelected(operation)
+		})
 	}
 	return selected
 }
@@ -310,7 +313,7 @@ func (c *connection) closeWithError(cause error) {
 	c.hasFailed.Store(true)
 	c.drainIntake()
 	operations := c.inFlight.abandonAttempts(func(slot) bool { return true })
-	operations = append(operations, slices.Concat(c.queued[:]...)...)
+	operations = append(operations, c.takeQueued(func(*Operation) bool { return true })...)
 	operations = append(operations, c.late...)
 	c.queued, c.inFlight, c.lateAnswers, c.late = sendQueues{}, inFlightTable{}, nil, nil
 	c.mutex.Unlock()

@@ -16,7 +16,7 @@ type Operation struct {
 	// Deadline ends the retries. A zero Deadline never passes. For a node's router, it also ends the time in which a leader accepts a write.
 	Deadline time.Time
 	// RenewedTimeout, unless zero, postpones Deadline to that long after each result on the connection in whose queue the first attempt waits.
-	// It does not apply while the node refuses requests for lack of CPU time.
+	// It does not apply within 30 s of a refusal for lack of CPU time.
 	RenewedTimeout time.Duration
 	// SkipsBackoff makes the operation complete with its failure where it would wait for its next attempt.
 	SkipsBackoff bool

@@ -58,7 +58,7 @@ func (p *classProgress) estimateAnswerTime() time.Duration {
 
 // renewDeadline applies Operation.RenewedTimeout to a queued operation. It requires the mutex.
 func (c *connection) renewDeadline(operation *Operation) {
-	if class := operation.getClass(); operation.RenewedTimeout != 0 && !operation.attempts.hasPriority() && !c.throttles[class].isActive() {
+	if class := operation.getClass(); operation.RenewedTimeout != 0 && !operation.attempts.hasPriority() && c.throttles[class].isExempt(operation, c.tick) {
 		if deadline := c.progress[class].answerTime.Add(operation.RenewedTimeout); deadline.After(operation.Deadline) {
 			operation.Deadline = deadline
 		}
@@ -80,7 +80,7 @@ func (c *connection) removeLateOperations(now time.Time) {
 			}
 			operation := queue[index]
 			neededTime := answerTime
-			if c.renewDeadline(operation); c.throttles[class].isActive() {
+			if c.renewDeadline(operation); !c.throttles[class].isExempt(operation, c.tick) {
 				neededTime = max(answerTime, operation.attempts.answerTime)
 			}
 			if operation.Deadline.IsZero() || operation.attempts.isAmbiguous || operation.Deadline.Sub(now) > neededTime {

@@ -71,3 +71,37 @@ func TestQueuedWritesAreSentAfterOneStall(t *testing.T) {
 		}
 	})
 }
+
+func TestRenewedTimeoutAppliesAgainAfterAnOverload(t *testing.T) {
+	const pendingCount, timeout = 2000, 10 * time.Second
+	runSimulated(t, func(f *simulatedFixture) {
+		f.requireStatus(newGet("k"), kv.StatusNotFound)
+		startTime, idleTime, isRefused := f.Now(), f.Now(), true
+		f.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+			if isRefused {
+				isRefused = false
+				call.Complete(kv.OverloadedResponse)
+				return
+			}
+			delay := max(0, idleTime.Sub(f.Now())) + 10*time.Millisecond
+			idleTime = f.Now().Add(delay)
+			f.runAfter(delay, func() { call.Complete(serve()) })
+		})
+		var lastFailure time.Duration
+		count := 0
+		completer := CompleterFunc(func(operation *Operation) {
+			if count--; operation.Response.Status != kv.StatusOK {
+				lastFailure = f.Now().Sub(startTime)
+			}
+		})
+		for ; f.Now().Sub(startTime) < 70*time.Second; f.Sleep(250 * time.Millisecond) {
+			// The first puts are few, so that none is in flight for long.
+			for ; count < min(pendingCount, 50+int(f.Now().Sub(startTime)/time.Millisecond)); count++ {
+				f.router.Submit(&Operation{Request: newPut("k", "v"), Deadline: f.Now().Add(timeout), RenewedTimeout: timeout, Completer: completer})
+			}
+		}
+		if lastFailure == 0 || lastFailure > 31*time.Second {
+			t.Errorf("the last put failed after %s, expected failures only within 30 s of the refusal", lastFailure)
+		}
+	})
+}

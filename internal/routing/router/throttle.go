@@ -22,6 +22,8 @@ const (
 	targetDelayTicks = int(750 * time.Millisecond / tickInterval)
 	// reopeningTicks after the last refusal or slow answer, fast answers double the window in each round trip.
 	reopeningTicks = int(time.Second / tickInterval)
+	// exemptionTicks after the last refusal, Operation.RenewedTimeout applies again.
+	exemptionTicks = int(30 * time.Second / tickInterval)
 	// maxAnswerTime is the part of its timeout that a request needs at an overloaded node, if that is less than half.
 	maxAnswerTime = 5 * time.Second
 	// maxPredictionMargin leaves time for a wrong prediction, and for the retries of an attempt that the node sheds.
@@ -50,6 +52,12 @@ type throttle struct {
 
 func (t *throttle) isActive() bool { return t.windowWeight != 0 }
 
+// isExempt reports whether operation may wait for its turn instead of being refused. A backlog keeps the throttle active,
+// even if a slow link has long been its only cause.
+func (t *throttle) isExempt(operation *Operation, tick int) bool {
+	return !t.isActive() || operation.RenewedTimeout != 0 && tick-t.refusalTick >= exemptionTicks
+}
+
 // isThrottled requires the mutex.
 func (c *connection) isThrottled() bool {
 	return slices.ContainsFunc(c.throttles[:], func(t throttle) bool { return t.isActive() })
@@ -66,7 +74,7 @@ func (c *connection) getFreeWeight(class requestClass) int64 {
 // adjustWindow takes the response to an attempt that has just left inFlight. It requires the mutex.
 func (c *connection) adjustWindow(answered *slot, response *kv.Response) {
 	switch t := &c.throttles[answered.class]; {
-	case response.IsOverloaded():
+	case response.IsOverloaded() && answered.class >= firstDataClass:
 		t.windowWeight = max(min(c.inFlight.weights[answered.class], cmp.Or(t.windowWeight, maxInFlightWeight)), minThrottledWeight)
 		t.refusalTick, t.congestionTick, t.baseLatencyTicks = c.tick, c.tick, c.progress[answered.class].baseLatencyTicks
 		c.graceEndTick = max(c.graceEndTick, c.tick+overloadTicks)
@@ -139,7 +147,7 @@ func (c *connection) takeExcess(class requestClass, now time.Time) []*Operation 
 	}
 	sendTime := now
 	return c.queued.takeSelected(nil, class, func(operation *Operation) bool {
-		if !operation.canMeetDeadline(now, sendTime) {
+		if !c.throttles[class].isExempt(operation, c.tick) && !operation.canMeetDeadline(now, sendTime) {
 			return true
 		}
 		sendTime = sendTime.Add(serviceTime)

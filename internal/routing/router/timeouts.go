@@ -146,10 +146,7 @@ func (c *connection) takeExpired(now time.Time) []*Operation {
 	}
 	hasExpiredQueued := !c.firstQueuedDeadline.IsZero() && !now.Before(c.firstQueuedDeadline)
 	if c.state == stateSuspected || hasExpiredQueued && beginQueueSearch(&c.nextSearchTick, c.tick, len(c.queued[classData])+len(c.queued[classConditional])) {
-		expired = append(expired, c.takeQueued(func(operation *Operation) bool {
-			c.renewDeadline(operation)
-			return c.state == stateSuspected || isExpired(operation)
-		})...)
+		expired = append(expired, c.takeQueued(func(operation *Operation) bool { return c.state == stateSuspected || isExpired(operation) })...)
 		c.firstQueuedDeadline = c.firstDeadline
 	} else if !c.firstQueuedDeadline.IsZero() && (c.firstDeadline.IsZero() || c.firstQueuedDeadline.Before(c.firstDeadline)) {
 		c.firstDeadline = c.firstQueuedDeadline
