@@ -57,6 +57,8 @@ type Replica struct {
 	options *Options
 	pool    *consensus.BufferPool
 	rangeID keyspace.RangeID
+	// firstPackedIndex is the first entry that a member lacked when the log was last packed.
+	firstPackedIndex keyspace.LogIndex
 	// boundaryChange pauses apply until the split or merge is durable.
 	boundaryChange *BoundaryChange
 	// groupNumber counts the times that group was reset.
@@ -89,9 +91,7 @@ type Replica struct {
 	inlineCalls     [4]PendingWrite
 	inlineProposals [4]proposal
 
-	// firstPackedIndex is the first entry that a member lacked when the log was last packed.
-	firstPackedIndex keyspace.LogIndex
-	heartbeat        heartbeatTimer
+	heartbeat heartbeatTimer
 
 	hot HotTier
 	// additiveSince is the result of GetAdditiveSince.

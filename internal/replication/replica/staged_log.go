@@ -69,6 +69,29 @@ func (r *Replica) measureRecords(batch *rangestate.WriteBatch) (byteCount int) {
 	return byteCount
 }
 
+// tryStageBatch reports whether the stage has taken the data of the next entry, which the caller then adds to the group.
+func (r *Replica) tryStageBatch(batch *rangestate.WriteBatch, scratch *Scratch) (isStaged bool) {
+	if !r.group.CanStageEntry() && !r.canEmptyLog() {
+		return false
+	}
+	byteCount := r.admitToStage(batch, scratch)
+	if isStaged = byteCount > 0 && r.ensureStage(byteCount); !isStaged && byteCount > 0 && r.canEmptyLog() {
+		r.applyCommitted(scratch)
+		r.compactReplicatedLog()
+		isStaged = r.ensureStage(byteCount)
+	}
+	if isStaged {
+		r.stageBatch(batch)
+	}
+	return isStaged
+}
+
+// canEmptyLog reports whether the replica is a follower whose log holds only write batches that are committed, and that every member has.
+func (r *Replica) canEmptyLog() bool {
+	return !r.isLeader && r.replicatedIndex >= r.persistedIndex && r.lastCommandIndex <= r.applied.Index &&
+		r.group.CountCommitted() == int(r.persistedIndex-r.applied.Index)
+}
+
 // admitToStage returns the argument of ensureStage, or zero if the batch is to be an ordinary entry.
 func (r *Replica) admitToStage(batch *rangestate.WriteBatch, scratch *Scratch) (byteCount int) {
 	if !r.stage.records.IsOpen() && (!scratch.MayDeferApply || !r.scope.HasPlainWrites() || !r.hasFrequentWrites() || r.isLeader && r.versions != nil) {
@@ -101,7 +124,6 @@ func (r *Replica) ensureStage(byteCount int) bool {
 	return stage.records.HasCapacity(byteCount)
 }
 
-// stageBatch keeps the data of the entry that the caller then adds to the group.
 func (r *Replica) stageBatch(batch *rangestate.WriteBatch) {
 	stage := &r.stage
 	length := len(stage.writes)

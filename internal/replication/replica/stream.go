@@ -31,8 +31,8 @@ func (r *Replica) ParseOpenBatch(batch *rangestate.WriteBatch) { batch.Parse(r.w
 // TakeStreamAppend proposes the batch of ParseOpenBatch or AddStreamedPuts, after a successful PrepareStreamAppend and no other event.
 // The host logs a with vote and sends it, and after the sync passes token to MarkStreamSynced.
 func (r *Replica) TakeStreamAppend(a *stream.Append, batch *rangestate.WriteBatch, scratch *Scratch) (vote keyspace.ReplicaID, token SyncToken) {
-	if byteCount := r.admitToStage(batch, scratch); byteCount > 0 && r.ensureStage(byteCount) {
-		if r.stageBatch(batch); r.writes.batch != nil {
+	if r.tryStageBatch(batch, scratch) {
+		if r.writes.batch != nil {
 			r.pool.Recycle(r.writes.batch)
 		}
 		r.addBatchProposal(r.group.ProposeStaged())
@@ -98,24 +98,13 @@ func (r *Replica) AcceptStreamAppend(a *stream.Append, batch *rangestate.WriteBa
 		return 0, false
 	}
 	r.replicatedIndex = max(r.replicatedIndex, a.ReplicatedIndex)
-	if byteCount := r.admitToStage(batch, scratch); byteCount > 0 && (r.ensureStage(byteCount) || r.emptyLog(scratch) && r.ensureStage(byteCount)) {
-		r.stageBatch(batch)
+	if r.tryStageBatch(batch, scratch) {
 		r.group.AppendStagedEntry()
 	} else {
 		r.group.AppendStreamEntry(batch.AppendEncoded(r.pool.Take(batch.Size)))
 	}
 	r.countStreamed(a.PreviousIndex+1, batch.Size)
 	return vote, true
-}
-
-// emptyLog applies and compacts a follower's whole log, if it holds only write batches that are committed and that every member has.
-func (r *Replica) emptyLog(scratch *Scratch) (isTried bool) {
-	if r.replicatedIndex < r.persistedIndex || r.group.CountCommitted() < int(r.persistedIndex-r.applied.Index) || r.lastCommandIndex > r.applied.Index {
-		return false
-	}
-	r.applyCommitted(scratch)
-	r.compactReplicatedLog()
-	return true
 }
 
 // countStreamed is countPersisted for a write batch of size bytes that extends the log to index.
