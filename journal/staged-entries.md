@@ -43,6 +43,21 @@ The machine was busy, so each figure compares the workers' samples with the othe
 
 On a quiet machine, with the full dense job at 950,000 puts/s and the other changes of that half hour, staged entries took apply from 1.06 to 0.66 µs, and proposing and following together from 1.99 to 2.14.
 
+Atomic reports are never staged. In a cluster with `--atomic` at 70,000 puts/s, the parts that changed took 4.5% longer on the new node, or 1% of it. That node also had other changes, and the two old nodes differed by 1% of a node too.
+
+## Planted bugs
+
+| Bug | Seeds up to the first failure |
+|---|---|
+| Stage writes in a captured memtable | 8 |
+| Publish a repeated staged write | 27 |
+| Restore a staged delete as a put | 1 |
+| Propose streamed puts without their data | 1 |
+| Credit a late response to a later entry | 10 |
+| Defer a refused append as an acknowledgement | 10 |
+
+The search for a staged write outside the span was stopped without a failure, after fewer than 60 seeds. `TestWriteOutsideTheSpanIsNotStaged` covers that case instead.
+
 ## What failed
 
 | Variant | Workers' time in the benchmark |
@@ -53,6 +68,8 @@ On a quiet machine, with the full dense job at 950,000 puts/s and the other chan
 | A leader hashes each key at apply, so that gets need not read its record | +1.5%: gets took half the time, but a record written 2 ms earlier had left the cache |
 | Gets list the new keys' hashes instead of inserting them in a table | 0% |
 | No division for a replica's hint, no struct copies behind stores that miss, no load of the memtable for a new chunk, spans compared by words | −1% together |
+
+In a cluster whose nodes shared three cores, neither that last row nor prefetching replicas for writing made a difference.
 
 A leader without followers first staged each entry and then converted it, which tripled the cost of its proposals. It now asks the core before it stages.
 
