@@ -115,7 +115,7 @@ func (r *Replica) ensureStage(byteCount int) bool {
 		return false
 	}
 	if !stage.records.IsOpen() {
-		if !r.memtables.hasMutable(r.scope.Generation) || r.memtables[0].GetDataBytes() == 0 {
+		if !r.memtables.hasMutable(r.scope.Generation) || !r.memtables[0].HasRecords() {
 			return false
 		}
 		stage.records.Open(r.memtables[0].Memtable)

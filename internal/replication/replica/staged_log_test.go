@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/base/feedmeta"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
@@ -258,5 +259,19 @@ func TestWriteOutsideTheSpanIsNotStaged(t *testing.T) {
 		if actual, expected := g.b.listMemtableEntries(), []string{"1 key=new false"}; !slices.Equal(actual, expected) {
 			t.Errorf("the follower has the entries %q, expected %q", actual, expected)
 		}
+	})
+}
+
+// The memtable then has data, but no chunk.
+func TestWritesFollowMemtableWithOnlyASpanChange(t *testing.T) {
+	runStreamingGroup(t, func(g *streamingGroup) {
+		g.stageWrites()
+		g.a.proposeCommand(rangestate.Command{Seal: &rangestate.Seal{Generation: g.a.state.OpenGeneration}})
+		g.requireEqualReplicas()
+		for _, h := range g.listHosts() {
+			h.recordSpanChanges(feedmeta.KindSpanDeleted, keyspace.UserSpan)
+		}
+		g.stageWrites()
+		g.requireEqualReplicas()
 	})
 }

@@ -28,7 +28,10 @@ type RecordStage struct {
 	previous []byte
 }
 
-// Open starts staging for a memtable that has a record. Until Close, its owner calls neither Put, Delete nor Release.
+// HasRecords reports whether the memtable has a put or a tombstone. One with only span changes has data bytes, but no chunk.
+func (m *Memtable) HasRecords() bool { return m.recordCount > 0 }
+
+// Open starts staging for a memtable with HasRecords. Until Close, its owner calls neither Put, Delete nor Release.
 func (s *RecordStage) Open(memtable *Memtable) {
 	memtable.hasOpenStage = true
 	*s = RecordStage{tail: memtable.openChunk, memtable: memtable}
