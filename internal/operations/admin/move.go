@@ -67,6 +67,13 @@ func PrepareMove(r *router.Router, rangeID keyspace.RangeID, from, to keyspace.N
 		return Move{}, kv.NewError(kv.StatusRetry, "range %d is already moving", rangeID)
 	}
 	remaining := slices.DeleteFunc(nodes, func(id keyspace.NodeID) bool { return id == from })
+	for _, nodeID := range remaining {
+		// Only one of the two can run, and the former's disk can return and displace the target.
+		if node, _ := s.state.FindNode(nodeID); node.State == system.NodeReplaced && node.Address == target.Address {
+			return Move{}, kv.NewError(kv.StatusFailed, "node %d has replaced node %d at %s, so range %d would have two replicas on that machine; move the replica from node %d",
+				to, nodeID, target.Address, rangeID, nodeID)
+		}
+	}
 	if source, _ := s.state.FindNode(from); countInZone(s.state, remaining, target.Zone) > countInZone(s.state, remaining, source.Zone) {
 		return Move{}, kv.NewError(kv.StatusFailed, "the move would concentrate the replicas of range %d in zone %q", rangeID, target.Zone)
 	}
