@@ -26,7 +26,6 @@ The builds alternated, without PGO, on a machine whose other CPUs were overloade
 In the last run the same work took up to twice the CPU time, and the crash was slow too. Three earlier runs, with the last steps below, had stalls of 6.4 to 7.5 s, against 4.1 to 4.9 s after the crash.
 
 **The limit** is the crash's time: the same replay and elections, plus one round trip and three syncs. No CPU was idle until 90% of the disks were confirmed, so the nodes were computing and not waiting.
-QUIET
 **What stands in the way.** Each node still visits all its replicas once for each peer that asks, and decodes three entries for each range of the cluster. A waiting replica also costs a tick every 100 ms. Both are mostly cache misses.
 
 ## The changes, and why each keeps the evidence
