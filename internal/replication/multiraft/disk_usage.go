@@ -77,6 +77,7 @@ func (m *Manager) refreshDiskLimit() (ballastBytes int64, err error) {
 	usage := m.disk.MeasureUsage()
 	m.log.LimitSegmentSize(max(usage.Limit/128, diskbudget.MinSegmentBytes))
 	m.log.SetRecyclingLimit(usage.GetWALRecyclingLimit(m.getMaxWALBudget()))
+	m.engine.SetUrgentBytes(usage.GetUrgentReleasedBytes())
 	m.Checkpoints.LimitSegmentSize(max(usage.Limit/256, diskbudget.MinSegmentBytes))
 	return diskbudget.ChooseBallastSize(min(configured, totalBytes)), nil
 }

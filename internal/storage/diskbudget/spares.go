@@ -17,6 +17,9 @@ func (u *Usage) GetSpareTableLimit() int64 {
 	return max(min(u.getShare(margin+slack), storedRoom, peakRoom), 0)
 }
 
+// GetUrgentReleasedBytes returns the ReleasedBytes above which freeing them matters more than the latency of syncs.
+func (u *Usage) GetUrgentReleasedBytes() int64 { return u.getShare(2 * margin) }
+
 // GetWALRecyclingLimit returns the size up to which a WAL with a budget of maxBudget keeps its spare segments.
 // Unlike GetWALLimit, it does not fall when a truncation turns closed segments into spares.
 func (u *Usage) GetWALRecyclingLimit(maxBudget int64) int64 {

@@ -15,12 +15,13 @@ const (
 	reclaimDelay      = 50 * time.Millisecond
 	reclaimRetryDelay = 5 * time.Second
 	// A disk that is mounted with "discard" can serve no sync while it frees space (journal/steady-state-tail.md). After freeing
-	// minPacedBytes of a file, the task pauses pauseFactor times as long, for at most maxTotalPause in one pass.
+	// minPacedBytes of a file, the task pauses pauseFactor times as long, for at most maxPause, and maxTotalPause in one pass.
 	minPacedBytes = 1 << 20
 	pauseFactor   = 7
+	maxPause      = 50 * time.Millisecond
 	maxTotalPause = time.Second
 	// Each call to the disk gives up its processor, and on a saturated node then waits for another. So a pass that has
-	// lasted maxSerialDuration frees its other files on lateConcurrency tasks, without pauses.
+	// lasted maxSerialDuration, or is urgent, frees its other files on lateConcurrency tasks, without pauses.
 	maxSerialDuration = time.Second
 	lateConcurrency   = 32
 )
@@ -28,6 +29,9 @@ const (
 type extent struct{ start, end int64 }
 
 func roundUpToPage(size int64) int64 { return (size + pageSize - 1) &^ (pageSize - 1) }
+
+// SetUrgentBytes makes the reclaim task hurry while GetReleasedBytes exceeds byteCount, unless that is zero.
+func (s *Store) SetUrgentBytes(byteCount int64) { s.urgentBytes.Store(byteCount) }
 
 // enqueueFile passes file to the reclaim task. The caller holds s.mutex.
 func (s *Store) enqueueFile(file *hotFile) {
@@ -59,10 +63,13 @@ func (s *Store) reclaimDirtyFiles(pauseBudget time.Duration) bool {
 	scheduler, errs := s.options.Scheduler, make([]error, len(files))
 	serialCount := 0
 	for passStartTime := scheduler.Now(); serialCount < len(files) && scheduler.Now().Sub(passStartTime).Abs() < maxSerialDuration; serialCount++ {
+		if urgentBytes := s.urgentBytes.Load(); urgentBytes > 0 && s.GetReleasedBytes() > urgentBytes {
+			break
+		}
 		file := files[serialCount]
 		startTime, startBytes := scheduler.Now(), file.allocatedBytes
 		errs[serialCount] = s.reclaimOrEnqueueFile(file)
-		pause := min(pauseFactor*scheduler.Now().Sub(startTime), pauseBudget)
+		pause := min(pauseFactor*scheduler.Now().Sub(startTime), maxPause, pauseBudget)
 		if pause > 0 && startBytes-file.allocatedBytes >= minPacedBytes {
 			pauseBudget -= pause
 			scheduler.Sleep(pause)

@@ -246,3 +246,23 @@ func TestReusedFilesSurviveFaults(t *testing.T) {
 		t.Errorf("only %d flushes reused a file", reuseCount)
 	}
 }
+
+// The latency stands for the wait for a processor on a saturated node.
+func TestUrgentReclaimHasNoSerialPhase(t *testing.T) {
+	const fileCount, latency = 30, 20 * time.Millisecond
+	runWithStore(t, func(store *Store, disk *vfs.Memory) {
+		var versions []*Version
+		for range fileCount {
+			versions = append(versions, writeFile(t, store, createEntries(10, 1))...)
+		}
+		releaseAndWait(store)
+		store.SetUrgentBytes(store.GetLiveBytes() / 2)
+		disk.SetFaults(vfs.Faults{Latency: latency})
+		for _, version := range versions {
+			version.Release()
+		}
+		if store.options.Scheduler.Sleep(reclaimDelay + 5*latency); store.GetAllocatedBytes() > 0 {
+			t.Errorf("%d bytes of dead files remain after %s", store.GetAllocatedBytes(), reclaimDelay+5*latency)
+		}
+	})
+}

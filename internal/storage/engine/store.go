@@ -66,6 +66,7 @@ type Store struct {
 	writingBytes   atomic.Int64
 	releasedBytes  atomic.Int64
 	deferredBytes  atomic.Int64
+	urgentBytes    atomic.Int64
 	getSpareLimit  atomic.Pointer[func() int64]
 	lastFlush      atomic.Pointer[flushStatistics]
 
