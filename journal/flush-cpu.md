@@ -29,5 +29,5 @@ It costs 0.4% more table bytes in the benchmark, and 0.9% in the trials of a rea
 
 ## What is left
 
-About 0.35 µs per put is gone, half of the aim. The rest is a flat profile: cache misses on the memtable, a dozen small calls for each entry, and per-table checkpoints.
+In the full job at 950,000 puts/s, flushes took 1.67 µs per put before and 1.41 after, in one run each of commits that differ in other changes too. The aim was 0.7 less. The rest is a flat profile: cache misses on the memtable, a dozen small calls for each entry, and per-table checkpoints.
 Estimated and not built: the whole encoder in assembly (0.06 µs), and handing the writer batches of entries (0.15 µs, for a second path through it).

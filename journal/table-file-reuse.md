@@ -56,6 +56,17 @@ Three nodes with a limit of 1,000 MiB and 1,800 ranges took 100,000 puts/s. Cell
 - **Sealed memtables get a file of their own** if they are large. They are evicted an upload before the open ones, which left a hole in every such file.
 - **Room for spares:** up to 7% of the limit, while stored data and spares stay below 69% and the peak below 86%. The first version stopped at 84%, which the WAL alone nearly reaches.
 
+## Before and after
+
+The full job at 950,000 puts/s on a quiet machine, with the nodes on the disk and the bucket on tmpfs. One run each, in four consecutive windows of 20 s:
+
+| | Put p99, ms | Discards, ms per second |
+|---|---|---|
+| `5771f358`, without reuse | 155, 194, 81, 18 | 79, 131, 530, 118 |
+| `a9418bc7`, with it | 10, 274, 23, 25 | 3, 64, 41, 45 |
+
+The discards' time fell to a fifth. The p99 was better in two windows and worse in two, so one pair of runs establishes no gain in it.
+
 ## What it costs
 
 Dead tables stay for up to 30 s while large flushes go on, and for 5 s after the last. A burst of writes reaches the peak level 2% of the limit sooner at worst; a refusal frees all spares.

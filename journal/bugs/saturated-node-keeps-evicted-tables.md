@@ -11,3 +11,6 @@
 **What remains.** The real scenario [still fails](../cost-of-0.5-fixes.md#faults-at-high-load), and no gain is shown for this change by itself. Refusals for space do not slow their senders. Shrinking the connection's window, as for an overload, was rejected by reasoning: one full range would throttle the reads and writes of all others.
 
 **Test.** `TestReclaimKeepsUpWithSlowCalls`.
+
+**With spare files.** [Reuse](../table-file-reuse.md) keeps up to 7% of the limit on purpose. The scenario then had no node at its limit, but up to 13% of dead tables right after an eviction, against its bound of 10%.
+Above 8%, a pass therefore skips its serial second and its pauses (`TestUrgentReclaimHasNoSerialPhase`).
