@@ -147,7 +147,7 @@ func (c *connection) takeExcess(class requestClass, now time.Time) []*Operation 
 	}
 	sendTime := now
 	return c.queued.takeSelected(nil, class, func(operation *Operation) bool {
-		if !c.throttles[class].isExempt(operation, c.tick) && !operation.canMeetDeadline(now, sendTime) {
+		if !c.throttles[class].isExempt(operation, c.tick) && !operation.canMeetDeadline(now, sendTime, serviceTime != 0) {
 			return true
 		}
 		sendTime = sendTime.Add(serviceTime)
@@ -155,13 +155,13 @@ func (c *connection) takeExcess(class requestClass, now time.Time) []*Operation 
 	})
 }
 
-// canMeetDeadline takes the predicted sendTime. Its first call is the strictest, so that a noisy prediction causes few late refusals.
-func (o *Operation) canMeetDeadline(now, sendTime time.Time) bool {
+// canMeetDeadline is strictest for the first sendTime that isPredicted, so that a noisy prediction causes few late refusals.
+func (o *Operation) canMeetDeadline(now, sendTime time.Time, isPredicted bool) bool {
 	if o.Deadline.IsZero() || o.attempts.isAmbiguous {
 		return true
 	}
 	timeout := o.Deadline.Sub(now)
-	if o.setAnswerTime(now); o.attempts.hasPrediction {
+	if o.setAnswerTime(now); o.attempts.hasPrediction || !isPredicted {
 		return timeout >= o.attempts.answerTime && sendTime.Before(o.Deadline)
 	}
 	o.attempts.hasPrediction = true
@@ -177,7 +177,7 @@ func (o *Operation) setAnswerTime(now time.Time) {
 }
 
 // canRetryAfterShedding applies the rule of takeExcess to a retry, which bypasses the queue and so may never be seen by it.
-func (o *Operation) canRetryAfterShedding(now time.Time) bool { return o.canMeetDeadline(now, now) }
+func (o *Operation) canRetryAfterShedding(now time.Time) bool { return o.canMeetDeadline(now, now, false) }
 
 // refuseOperations completes operations that are not in doubt.
 // Many take another task, since their Completers would delay the ticks that find the next ones.
