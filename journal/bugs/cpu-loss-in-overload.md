@@ -19,6 +19,10 @@ Unknown outcomes among 160,000 puts in simulated time, with the loss at differen
 
 With a time limit, the window reopened because the paced node no longer refused anything. At 500 ms, the nodes at times did not count as overloaded, and exchanged leaderships. The rate of the steady overload is about 2,380 puts/s, against 2,360 before.
 
+After other changes to the write path, larger samples showed two more causes:
+- Requests of the first 2 s, before the throttle has a rate, were queued until 5 s remained, and 4 of 40 runs with a third lost some. The strict check now waits for a prediction: 0 of 40.
+- A paced node could go 5 s without a refusal, and then got a leadership in 1 of 64 runs. An overload now lasts from a refusal until the saturation ends: 0 of 100.
+
 **What remains.** A write that is in flight at the loss may have only 5 s left. No sender can prevent that from being too little after a large enough loss.
 
 **Tests.** `TestCPULossInOverloadKeepsOutcomes`, which allows 1% for a quarter of the CPU time and none otherwise, and `TestThrottleReopensAlthoughSlowDiskKeepsLatencyHigh`.

@@ -57,6 +57,10 @@ func (w *DelayWindow) AdvanceTick() {
 	slices.Sort(sorted[:])
 	summary := DelayRange{Low: sorted[ignoredSampleCount], High: sorted[delaySampleCount-1-ignoredSampleCount]}
 	if w.refusalTicks.Add(-1) >= 0 {
+		if summary.High >= SaturatedDelay {
+			// Routers then pace their requests, so the overload can last without another refusal.
+			w.refusalTicks.Store(delaySampleCount)
+		}
 		summary = DelayRange{Low: max(summary.Low, minOverloadedDelay), High: max(summary.High, SaturatedDelay)}
 	}
 	if summary != w.GetRange() {

@@ -177,7 +177,9 @@ func (o *Operation) setAnswerTime(now time.Time) {
 }
 
 // canRetryAfterShedding applies the rule of takeExcess to a retry, which bypasses the queue and so may never be seen by it.
-func (o *Operation) canRetryAfterShedding(now time.Time) bool { return o.canMeetDeadline(now, now, false) }
+func (o *Operation) canRetryAfterShedding(now time.Time) bool {
+	return o.canMeetDeadline(now, now, false)
+}
 
 // refuseOperations completes operations that are not in doubt.
 // Many take another task, since their Completers would delay the ticks that find the next ones.
