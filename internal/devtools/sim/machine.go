@@ -80,9 +80,6 @@ func (m *machine) runNode(process *sched.Process) error {
 	c, network := m.cluster, socket{m.host, process}
 	tuning := c.scenario.Tuning
 	tuning.Raft.InspectView = (&hotListChecker{machine: m, hotTables: map[hotTableID][]tableEntry{}}).inspectView
-	if c.scenario.HasPacedRounds {
-		tuning.Raft.GetRoundPeriod = func() time.Duration { return drawItem(process.Random(), 0, time.Millisecond/2, 2*time.Millisecond) }
-	}
 	process.SetMarkingHeap(c.scenario.HasCollections)
 	started, err := node.Start(
 		node.Config{

@@ -40,9 +40,6 @@ var plantedBugs = []struct {
 	{"acknowledge a frame before its sync", []sourceEdit{
 		{"replication/multiraft/stream_receive.go", "w.current.outbox.addStreamMessage(", "w.outbox.addStreamMessage("},
 	}},
-	{"a paced round releases its own acknowledgements", []sourceEdit{
-		{"replication/multiraft/worker.go", "w.submitOutput(&w.outbox, hasRecord)", "if w.submitOutput(&w.outbox, hasRecord); w.round.period != 0 { w.submitOutput(&w.current.outbox, false) }"},
-	}},
 	{"postponed requests share the memory of the inbox", []sourceEdit{
 		{"replication/multiraft/postponement.go", "bytepool.Take(len(events.messageData))", "events.messageData[:0]"},
 	}},

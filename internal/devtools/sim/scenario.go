@@ -40,8 +40,6 @@ type scenario struct {
 
 	FaultPhaseDuration, MaxFaultPause time.Duration
 	Faults                            []string
-	// HasPacedRounds gives each node the rounds of a changing heavy load, since simulated tasks use no CPU.
-	HasPacedRounds bool
 	// HasCollections keeps the nodes in a garbage collection, so that scheduling delays make them postpone their leaders' requests.
 	HasCollections bool
 	// HasBootstrapFaults starts the faults before the other nodes have joined.
@@ -87,7 +85,6 @@ func drawScenario(random *rand.Rand) scenario {
 	// A further draw would change the schedule of every regression seed.
 	s.UncertainKeys = []recovery.UncertainKeysChoice{recovery.KeepUncertainKeys, recovery.DropUncertainKeys}[s.ClientCount%2]
 	s.HasImports = s.Settings.RecoveryPoints == 2
-	s.HasPacedRounds = s.NetworkLatency%3 == 0
 	s.HasCollections = s.DiskLatency%3 == 0
 	s.HasFeeds = s.FaultPhaseDuration%3 == 0
 	if s.DiskLimit == 0 && s.MaxFaultPause%10 == 0 {

@@ -51,9 +51,6 @@ func (p *Process) Sleep(duration time.Duration) {
 	t.blockUntilWoken()
 }
 
-// SleepPrecisely implements Scheduler.
-func (p *Process) SleepPrecisely(duration time.Duration) { p.Sleep(duration) }
-
 // Yield implements Scheduler.
 func (p *Process) Yield() { p.Sleep(0) }
 

@@ -46,13 +46,3 @@ func TestYielderLetsNetworkEventsPassOnOneProcessor(t *testing.T) {
 		t.Errorf("three quarters of the round trips took at least %v, expected at most %v", quartile, maxLatency)
 	}
 }
-
-func TestSleepPreciselyNeverReturnsEarly(t *testing.T) {
-	scheduler := NewReal()
-	for _, duration := range []time.Duration{-time.Second, 0, 200 * time.Microsecond, 3 * time.Millisecond} {
-		startTime := time.Now()
-		if scheduler.SleepPrecisely(duration); time.Since(startTime) < duration {
-			t.Errorf("a sleep of %v returned after %v", duration, time.Since(startTime))
-		}
-	}
-}

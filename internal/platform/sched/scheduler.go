@@ -18,8 +18,6 @@ type Scheduler interface {
 	GetLogicalClock() *LogicalClock
 	// Sleep blocks the calling task.
 	Sleep(duration time.Duration)
-	// SleepPrecisely is Sleep for a few milliseconds or less. It costs two system calls.
-	SleepPrecisely(duration time.Duration)
 	// Yield lets the other runnable tasks run first.
 	Yield()
 	// YieldToNetwork also lets the tasks run first that arrived packets would wake.

@@ -219,17 +219,3 @@ func (o *outbox) sendAll(peers *peer.Manager) {
 	}
 	o.payloads = o.payloads[:0]
 }
-
-// moveAll appends the envelopes to those of target.
-func (o *outbox) moveAll(target *outbox) {
-	for i := range o.payloads {
-		payload := &o.payloads[i]
-		if joined := target.ensurePayload(payload.to); len(joined.data) == 0 {
-			joined.data, payload.data = payload.data, joined.data
-		} else {
-			joined.data = append(bytepool.Grow(joined.data, len(payload.data)), payload.data...)
-			payload.data = bytepool.Reset(payload.data)
-		}
-	}
-	o.payloads = o.payloads[:0]
-}

@@ -267,7 +267,6 @@ func (s *hostedReplica) recordPersisted(firstIndex keyspace.LogIndex) {
 		s.tail.addMark(tailMark{firstIndex, w.minRecordSequence}, s.replica.GetApplied().Index)
 	}
 	s.lastPersistStamp = w.getStamp()
-	w.updateCount++
 }
 
 func (s *hostedReplica) AwaitSync(token replica.SyncToken) {

@@ -41,8 +41,6 @@ type Manager struct {
 	replicaOptions replica.Options
 	metrics        *metrics
 	workers        []*worker
-	roundClock     roundClock
-	roundOutput    roundOutput
 	log            *wal.Log
 	engine         *engine.Store
 	peers          *peer.Manager

@@ -38,7 +38,6 @@ func (m *Manager) monitorHealth() {
 		}
 		m.disk.AdvanceTime(interval)
 		m.refreshBudget()
-		m.updateRoundPeriod()
 		startTime, isSyncing := m.log.GetSyncStartTime()
 		isStalled := isSyncing && m.Scheduler.Now().Sub(startTime) > m.Tuning.StallTimeout
 		if m.isDiskStalled.Swap(isStalled) != isStalled {

@@ -109,8 +109,6 @@ type Tuning struct {
 	SnapshotChunkSize int64
 	// CachedReplicaCount is the number of replicas that fit in the cache of a worker's core.
 	CachedReplicaCount int
-	// GetRoundPeriod, if set, replaces the period that the load would give the workers' rounds.
-	GetRoundPeriod func() time.Duration
 	// FrequentWriteCount and InspectView are as in replica.Options.
 	FrequentWriteCount int
 	InspectView        func(replica.View, consensus.Position)

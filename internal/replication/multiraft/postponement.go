@@ -18,8 +18,8 @@ const (
 	maxPostponement = 250 * time.Millisecond
 	// resumedBytes of postponed messages take about a millisecond.
 	resumedBytes = 64 << 10
-	// resumePause is shorter than a context switch, but lets simulated time advance.
-	resumePause = 10 * time.Microsecond
+	// resumeInterval is shorter than a round that resumes messages, but lets simulated time advance.
+	resumeInterval = 10 * time.Microsecond
 )
 
 // postponeRequests takes the leaders' appends and heartbeats out of events during a collection backlog, and while earlier ones wait.

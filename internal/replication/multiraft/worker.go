@@ -53,10 +53,6 @@ type worker struct {
 	// queuedMessageBytes counts messages from their arrival until they are handled.
 	queuedMessageBytes atomic.Int64
 
-	// publishedUpdateCount is updateCount as of the last batch.
-	publishedUpdateCount atomic.Int64
-	round                pacedRound
-
 	// postponed holds the leaders' requests of earlier rounds, oldest first. Only the worker's task uses it.
 	postponed []inbox
 
@@ -92,8 +88,6 @@ type worker struct {
 	admitter                      diskbudget.Admitter
 	// logGrowth is the change of the replicas' unapplied bytes that the budget does not know yet.
 	logGrowth int64
-	// updateCount counts the replicas' parts of WAL records.
-	updateCount int64
 	// completed holds the calls that have a response, until their Completers are told.
 	completed []*kv.Call
 	timer     callTimer
@@ -144,24 +138,22 @@ func (w *worker) runLocked(run func()) {
 func (w *worker) runLoop() {
 	var events inbox
 	for {
-		startTime := w.beginRound()
 		w.inboxMutex.Lock()
 		events, w.inbox = w.inbox, events
 		w.inboxMutex.Unlock()
-		wakeAt := w.processRound(events, startTime)
+		wakeAt := w.processRound(events)
 		clear(events.calls)
 		events = inbox{calls: events.calls[:0], messages: events.messages[:0], messageData: bytepool.Reset(events.messageData)}
-		w.endRound(startTime)
 		w.signal.Wait(wakeAt)
 	}
 }
 
-// processRound handles the events that it does not postpone, and some that were postponed. It returns the result of the last batch.
-func (w *worker) processRound(events inbox, startTime time.Time) (wakeAt time.Time) {
+// processRound handles the events that it does not postpone, and some that were postponed. It returns when the next round is due, or zero.
+func (w *worker) processRound(events inbox) (wakeAt time.Time) {
+	startTime := w.manager.Scheduler.Now()
 	var queueDelay time.Duration
 	if !events.queuedAt.IsZero() {
-		// The pause between paced rounds is no sign of a lack of CPU.
-		queueDelay = min(startTime.Sub(events.queuedAt), startTime.Sub(w.round.pauseEnd).Abs())
+		queueDelay = startTime.Sub(events.queuedAt)
 		w.manager.Admission.ObserveQueueDelay(startTime, queueDelay)
 	}
 	mayPostpone := w.postponeRequests(&events, startTime)
@@ -172,22 +164,19 @@ func (w *worker) processRound(events inbox, startTime time.Time) (wakeAt time.Ti
 		bytepool.Recycle(resumed.messageData)
 	}
 	if w.postponed = slices.Delete(w.postponed, 0, dueCount); len(w.postponed) > 0 {
-		w.manager.releaseRoundOutput(w.round.periodStart.Load())
 		// The worker has work left, but must let its senders and the readers of the sockets run.
-		w.manager.Scheduler.SleepPrecisely(resumePause)
-		w.signal.Notify()
+		w.manager.Scheduler.YieldToNetwork()
+		return startTime.Add(resumeInterval)
 	}
 	return wakeAt
 }
 
 // processEvents runs one or more batches. It returns the result of the last batch.
 func (w *worker) processEvents(events inbox) (wakeAt time.Time) {
-	m := w.manager
 	defer w.queuedMessageBytes.Add(-int64(len(events.messageData)))
 	for wakeAt = w.processBatch(events.takeBatch()); !events.isEmpty(); wakeAt = w.processBatch(events.takeBatch()) {
-		m.releaseRoundOutput(w.round.periodStart.Load())
 		// The WAL writer and the senders that the batch woke are queued behind this task.
-		m.Scheduler.Yield()
+		w.manager.Scheduler.Yield()
 	}
 	return wakeAt
 }
@@ -220,11 +209,6 @@ func (w *worker) processBatch(events inbox) time.Time {
 	w.deliverCalls(events.calls, events.queuedAt)
 	w.tickReplicas()
 	w.resumeBacklogs()
-	if w.round.period != 0 {
-		// The previous round's sync may have ended meanwhile. Its acknowledgements would otherwise wait for another period.
-		w.releaseSyncedBatches()
-		w.deliverResponses()
-	}
 	w.finishEvents()
 	w.submitBatch()
 	if len(w.backlog.waiting) > 0 {
@@ -324,13 +308,11 @@ func (w *worker) submitBatch() {
 	if hasWaiters {
 		w.awaitsSync.Store(true)
 	}
-	hasRecord := len(w.record) > 0
-	if hasRecord {
-		w.lastSequence = m.log.BufferRecord(w.record)
+	if len(w.record) > 0 {
+		w.lastSequence = m.log.Append(w.record)
 		w.record = bytepool.Reset(w.record)
-		w.publishedUpdateCount.Store(w.updateCount)
 	}
-	w.submitOutput(&w.outbox, hasRecord)
+	w.outbox.sendAll(m.peers)
 	w.admitter.SettleBatch(w.logGrowth)
 	w.logGrowth = 0
 	if !hasWaiters {
@@ -353,13 +335,13 @@ func (w *worker) releaseSyncedBatches() {
 	const maxSpareCount = 256
 	syncedSequence := w.manager.log.GetSyncedSequence()
 	if len(w.unsynced) > 0 && w.unsynced[0].sequence <= syncedSequence {
-		w.manager.Admission.ObserveSyncLatency(w.now, w.now.Sub(w.unsynced[0].submittedAt)-w.round.period)
+		w.manager.Admission.ObserveSyncLatency(w.now, w.now.Sub(w.unsynced[0].submittedAt))
 		w.timer.observeSync(w.unsynced[0].submittedAt, w.now)
 	}
 	for len(w.unsynced) > 0 && w.unsynced[0].sequence <= syncedSequence {
 		batch := w.unsynced[0]
 		w.unsynced = slices.Delete(w.unsynced, 0, 1)
-		w.submitOutput(&batch.outbox, false)
+		batch.outbox.sendAll(w.manager.peers)
 		w.deliverSyncs(batch.waiters)
 		clear(batch.waiters)
 		for _, frame := range batch.frames {

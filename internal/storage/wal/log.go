@@ -105,8 +105,6 @@ type Log struct {
 	mutex        sync.Mutex
 	group        []byte // the next group: room for its header, then records
 	lastSequence Sequence
-	// needsWriter is set from a group's first record until StartSync.
-	needsWriter bool
 	// retainedSequence is the first record that TruncateBefore has not released.
 	retainedSequence  Sequence
 	syncStartTime     time.Time
@@ -178,31 +176,17 @@ func (l *Log) registerMetrics() {
 
 // Append copies record into the next group and returns its sequence. The caller bounds memory by watching GetUnsyncedBytes.
 func (l *Log) Append(record []byte) Sequence {
-	defer l.StartSync()
-	return l.BufferRecord(record)
-}
-
-// StartSync makes the writer sync the buffered records, after any sync in progress.
-func (l *Log) StartSync() {
 	l.mutex.Lock()
-	needsWriter := l.needsWriter
-	l.needsWriter = false
-	l.mutex.Unlock()
-	if needsWriter {
-		l.writerSignal.Notify()
-	}
-}
-
-// BufferRecord is Append for a caller that soon calls StartSync, so that more records can join the group.
-func (l *Log) BufferRecord(record []byte) Sequence {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	previousSize := len(l.group)
 	l.group = codec.AppendBytes(bytepool.Grow(l.group, binary.MaxVarintLen64+len(record)), record)
 	l.unsyncedBytes.Add(int64(len(l.group) - previousSize))
-	l.needsWriter = l.needsWriter || previousSize == groupHeaderSize
 	l.lastSequence++
-	return l.lastSequence
+	sequence := l.lastSequence
+	l.mutex.Unlock()
+	if previousSize == groupHeaderSize {
+		l.writerSignal.Notify()
+	}
+	return sequence
 }
 
 // LimitSegmentSize makes segments close at the smaller of limit and Options.SegmentSize from now on.
