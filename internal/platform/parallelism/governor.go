@@ -1,16 +1,18 @@
-// Package parallelism runs a lightly loaded process on one of the runtime's processors.
+// Package parallelism runs a lightly loaded process on one of the runtime's processors, and a nearly saturated one on more than it has cores.
 //
 // With an idle processor, the runtime wakes a thread for nearly every goroutine that becomes runnable. That doubles
 // the CPU time of a light load, and does not shorten its latency (journal/wake-ups.md).
 package parallelism
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"runtime"
 	"sync/atomic"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/base/cgroup"
 	"github.com/curlew-grid/tierkv/internal/base/cputime"
 )
 
@@ -33,21 +35,23 @@ const (
 )
 
 var (
-	// fullCount is the number of processors that a reduced process would have, and otherwise zero.
-	fullCount   atomic.Int64
-	inputWeight atomic.Int64
-	hasBurst    = make(chan struct{}, 1)
+	// defaultCount is the runtime's number of processors while the governor has set another, and otherwise zero.
+	defaultCount atomic.Int64
+	isReduced    atomic.Bool
+	inputWeight  atomic.Int64
+	hasBurst     = make(chan struct{}, 1)
 )
 
-// GetCoreCount returns the number of processors that the process has under load. It replaces runtime.GOMAXPROCS(0).
-// It reads fullCount twice, since either change may be in progress.
+// GetCoreCount returns the number of processors that the process has without the governor. It replaces runtime.GOMAXPROCS(0).
+// It reads defaultCount twice, since either change may be in progress.
 func GetCoreCount() int {
-	return max(int(fullCount.Load()), runtime.GOMAXPROCS(0), int(fullCount.Load()))
+	before, currentCount := int(defaultCount.Load()), runtime.GOMAXPROCS(0)
+	return cmp.Or(before, int(defaultCount.Load()), currentCount)
 }
 
 // ObserveInput reports one read from a socket, so that a burst need not wait for the next sample.
 func ObserveInput(byteCount int) {
-	if inputWeight.Add(int64(byteCount+readWeight)) > maxReducedInput && fullCount.Load() != 0 {
+	if inputWeight.Add(int64(byteCount+readWeight)) > maxReducedInput && isReduced.Load() {
 		select {
 		case hasBurst <- struct{}{}:
 		default:
@@ -110,8 +114,9 @@ func RunGovernor(ctx context.Context) {
 	if os.Getenv("GOMAXPROCS") != "" || runtime.NumCPU() == 1 {
 		return
 	}
-	defer setReduced(false)
+	defer setProcessorCount(0)
 	var current policy
+	var extra oversubscription
 	timer := time.NewTimer(0)
 	startTime, startCPU := time.Now(), cputime.GetTotal()
 	for interval := idleInterval; ; {
@@ -132,16 +137,26 @@ func RunGovernor(ctx context.Context) {
 		startTime, startCPU = now, cpuTime
 		latest.inputWeight = inputWeight.Swap(0)
 		interval = current.addSample(latest)
-		setReduced(current.isReduced)
+		coreCount := GetCoreCount()
+		switch extraCount := extra.addSample(latest, coreCount); {
+		case current.isReduced:
+			setProcessorCount(1)
+		case extraCount > 0 && (runtime.GOMAXPROCS(0) > coreCount || mayOversubscribe(coreCount, cgroup.ReadLimits().CoreCount)):
+			setProcessorCount(coreCount + extraCount)
+		default:
+			setProcessorCount(0)
+		}
 	}
 }
 
-func setReduced(isReduced bool) {
-	if wasReduced := fullCount.Load() != 0; isReduced && !wasReduced {
-		fullCount.Store(int64(runtime.GOMAXPROCS(0)))
-		runtime.GOMAXPROCS(1)
-	} else if wasReduced && !isReduced {
+// setProcessorCount returns to the runtime's default if count is zero.
+func setProcessorCount(count int) {
+	isReduced.Store(count == 1)
+	if count == 0 && defaultCount.Load() != 0 {
 		runtime.SetDefaultGOMAXPROCS()
-		fullCount.Store(0)
+		defaultCount.Store(0)
+	} else if count != 0 && (defaultCount.Load() == 0 || count != runtime.GOMAXPROCS(0)) {
+		defaultCount.Store(int64(GetCoreCount()))
+		runtime.GOMAXPROCS(count)
 	}
 }

@@ -1,6 +1,7 @@
 package parallelism
 
 import (
+	"math"
 	"runtime"
 	"testing"
 	"time"
@@ -50,8 +51,8 @@ func TestShortReductionDoublesNextWait(t *testing.T) {
 func TestReducedProcessReportsCoresAndBursts(t *testing.T) {
 	expectedCount := runtime.GOMAXPROCS(0)
 	defer runtime.GOMAXPROCS(expectedCount)
-	setReduced(true)
-	defer setReduced(false)
+	setProcessorCount(1)
+	defer setProcessorCount(0)
 	if runtime.GOMAXPROCS(0) != 1 || GetCoreCount() != expectedCount {
 		t.Errorf("%d processors and %d cores, expected 1 and %d", runtime.GOMAXPROCS(0), GetCoreCount(), expectedCount)
 	}
@@ -60,5 +61,48 @@ func TestReducedProcessReportsCoresAndBursts(t *testing.T) {
 	case <-hasBurst:
 	default:
 		t.Error("a large read is not reported as a burst")
+	}
+}
+
+func TestExtraProcessorsAreNoCores(t *testing.T) {
+	expectedCount := runtime.GOMAXPROCS(0)
+	defer runtime.GOMAXPROCS(expectedCount)
+	defer setProcessorCount(0)
+	for _, count := range []int{expectedCount + 2, 1, expectedCount + 2} {
+		if setProcessorCount(count); runtime.GOMAXPROCS(0) != count || GetCoreCount() != expectedCount {
+			t.Errorf("%d processors and %d cores, expected %d and %d", runtime.GOMAXPROCS(0), GetCoreCount(), count, expectedCount)
+		}
+	}
+}
+
+func TestOnlyLastingRequestsNearSaturationGetExtraProcessors(t *testing.T) {
+	const coreCount, heavyInput = 4, 8 << 20
+	var o oversubscription
+	for _, step := range []struct {
+		name                       string
+		sample                     sample
+		sampleCount, expectedCount int
+	}{
+		{"a moderate load", sample{usage: 2.4, inputWeight: heavyInput}, 100, 0},
+		{"a garbage collection", sample{usage: 4, inputWeight: heavyInput}, 3, 0},
+		{"a background job", sample{usage: 4}, 100, 0},
+		{"a heavy load", sample{usage: 3.3, inputWeight: heavyInput}, 100, 2},
+		{"a short pause", sample{}, 10, 2},
+		{"a long pause", sample{}, retentionSampleCount, 0},
+	} {
+		var count int
+		for range step.sampleCount {
+			count = o.addSample(step.sample, coreCount)
+		}
+		if count != step.expectedCount {
+			t.Errorf("%d extra processors after %s, expected %d", count, step.name, step.expectedCount)
+		}
+	}
+}
+
+func TestCPUQuotaForbidsExtraProcessors(t *testing.T) {
+	coreCount := runtime.NumCPU()
+	if !mayOversubscribe(coreCount, math.Inf(1)) || mayOversubscribe(coreCount, float64(coreCount)-0.5) {
+		t.Errorf("expected extra processors for %d CPUs without a quota, and none with half a core less", coreCount)
 	}
 }
