@@ -2,7 +2,7 @@
 
 ## Problem
 
-At 950,000 puts/s on tmpfs, put p99 was 32 to 157 ms while 13% to 19% of the nodes' cores were idle. The idle time is a mean over nodes and time: one node at a time has none.
+At 950,000 puts/s on tmpfs, put p99 was 32 to 157 ms while 13% to 19% of the nodes' cores were idle. A node that collects has no idle time; [another entry](extra-processors.md) has the second cause.
 
 A [temporary build](paced-rounds.md#method) sorted the intervals of 20 ms by what the nodes did. One run at 900,000 puts/s; maxima are averaged over the intervals.
 
@@ -32,7 +32,7 @@ It finds postponed messages that share the inbox's memory after 2 seeds.
 
 ## Gain
 
-The nodes were forced to collect in turn, one every 2 s, and the variant changed with each collection: 9 to 11 collections each, in one run on a quiet machine.
+The nodes were forced to collect in turn, one every 2 s, and the variant changed with each collection: 9 to 11 collections each, in one run on a quiet machine, with four processors and with paced rounds.
 "Slow" is the share of puts over 20 ms, summed over the 900 ms from the start of a collection and given as a time. A window of 30 s may have 300 ms.
 
 | Variant | 1,000,000 puts/s: slow ms, median and mean | Highest mean latency, ms | 1,130,000: slow ms, and highest mean latency |
@@ -43,7 +43,7 @@ The nodes were forced to collect in turn, one every 2 s, and the variant changed
 | A worker that is behind waits for a poll of the network instead of `Gosched` | 38, 64 | 16 | |
 | All three | 2, 19 | 11 | 631, 90 |
 
-The means are within the noise; the medians are not. At 1,130,000 puts/s, the forced collections overloaded the cluster in every variant. Pausing the jobs gains nothing by itself, as [before](write-path-runs.md#pausing-background-jobs-during-garbage-collections), and postponing was not measured without it.
+The medians differ clearly, the means do not, and ten collections are few. At 1,130,000 puts/s, the forced collections overloaded the cluster in every variant. Pausing the jobs gains nothing by itself, as [before](write-path-runs.md#pausing-background-jobs-during-garbage-collections), and postponing was not measured without it.
 
 ## What is left
 

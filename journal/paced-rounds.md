@@ -1,5 +1,7 @@
 # Paced rounds
 
+**They were built, and removed again.** `b38aa4a0` has them.
+
 ## Problem
 
 Each event started a worker's round, and each round woke the WAL's writer and a sender for each peer. At 600,000 puts/s on tmpfs, the senders, readers, WAL writer, scheduler and clock took about 3 of a put's 13.5 µs.
@@ -33,22 +35,24 @@ Three nodes of one core each, with 3,000 ranges at 180,000 puts/s, gained more, 
 | 1 ms with the runtime's timer | 11.9 | 8.5 |
 | 2 ms | 10.4 | 10.5 |
 
-## Choice
+## As built
 
-Rounds of 1 ms save 0.5 to 0.8 µs for 4 ms of latency, so they begin only above 78% of the node's CPU time, and only with 32,000 log updates per second and worker.
-A lone caller never reaches that rate. A closed loop that the rounds slow down lowers the CPU usage, which ends them.
+Rounds of 1 ms saved 0.5 to 0.8 µs for 4 ms of latency, so they began only above 78% of the node's CPU time, and only with 32,000 log updates per second and worker, which a lone caller never reaches.
+The workers started together at multiples of the period, and the last one to finish started one WAL write and sent one frame to each peer. The pause used a `timerfd`, because an idle runtime rounds its timers up to a millisecond.
 
-The workers start together at multiples of the period. The last one to finish starts one WAL write, and sends one frame to each peer. A worker that is late delays the others' output until the end of the period at most.
-The pause uses a `timerfd`, because an idle runtime rounds its timers up to a millisecond; that matters only on one core. Admission does not count the pause as queue delay.
+## Why they were removed
 
-A third of the simulator's seeds change each node's period ten times a second. It finds a round that sends its acknowledgements before their sync after 6 seeds.
+The CPU time that they saved was time that the node had to spare. At 1,130,000 puts/s, [in two runs](extra-processors.md#variants), a put took 8.96 and 8.82 µs with them and 8.86 and 8.89 without.
+They raised the mean latency from about 5 ms to 9, and more puts took over 20 ms, as at 900,000 puts/s.
+
+Nodes of one core may still gain, to judge by the second table. The sparse layout was not measured.
 
 ## Wrong guesses
 
 - **The per-round costs are 3 µs.** They are at 600,000 puts/s, where nobody needs them. At 900,000, busy senders and a busy WAL already join their work, and removing three quarters of all rounds, syncs and writes saves 0.7 µs.
 - **Larger batches make the workers cheaper.** Staggered rounds have a fifth of the batches, and saved nothing. The gain is in system calls and wake-ups.
 - **Shorter rounds give a part of the gain at a moderate load.** The first version began with 0.5 ms at half of the CPU time, which on four cores only added 2.4 ms.
-- **Pacing shortens the tail.** It does not; [garbage collections](collection-backlog.md) cause most of it.
+- **Pacing shortens the tail.** It does not; [garbage collections](collection-backlog.md) and [a lack of processors](extra-processors.md) cause that.
 
 ## Not built, or not kept
 
