@@ -151,7 +151,7 @@ func TestNodesThatFillTogetherKeepAndRegainTheirLeaders(t *testing.T) {
 }
 
 // runPlan fails if a transfer goes to a member that lags.
-func TestReturnedNodeLeadsEachRangeOnceItIsCurrent(t *testing.T) {
+func TestReturnedNodeLeadsEarlyOnlyToRelieveAnOverload(t *testing.T) {
 	c := newTestCluster(t, 3, 1, 300, 3)
 	c.setLive(false, 3)
 	c.runUntilSettled()
@@ -164,6 +164,10 @@ func TestReturnedNodeLeadsEachRangeOnceItIsCurrent(t *testing.T) {
 		}
 	}
 	setCurrentCount(30)
+	if operations := c.runPlan(); len(operations) != 0 {
+		t.Fatalf("a node that lags in most of its ranges caused %+v", operations[0])
+	}
+	c.getNode(1).IsOverloaded, c.getNode(2).IsOverloaded = true, true
 	if c.runUntilSettled(); c.sumByNode(countLeader)[2] != 30 {
 		t.Fatalf("the leader counts are %v, expected 30 for node 3", c.sumByNode(countLeader))
 	}
@@ -173,6 +177,7 @@ func TestReturnedNodeLeadsEachRangeOnceItIsCurrent(t *testing.T) {
 		t.Fatalf("a node that still lags in half of its ranges after returnDuration caused %+v", operations[0])
 	}
 	setCurrentCount(300)
+	c.getNode(1).IsOverloaded, c.getNode(2).IsOverloaded = false, false
 	c.runUntilSettled()
 	c.requireBalanced("leader count", countLeader, 0.05)
 }

@@ -13,8 +13,8 @@ const maxTransferCount = 2048
 // mustShedLeaders reports whether the node should lead nothing.
 func (n *nodeModel) mustShedLeaders() bool { return n.State != system.NodeActive || n.IsImpaired }
 
-// isRecovering reports whether the node is overloaded, leads all that it may, or lags for another
-// reason than its absence. It then gets no new leadership, but keeps what it has.
+// isRecovering reports whether the node is overloaded, or leads all that it may after a degradation or an overload.
+// It then gets no new leadership, but keeps what it has.
 func (n *nodeModel) isRecovering() bool {
 	if n.ShedShare > 0 && n.usage[dimensionLeaders] >= (1-n.ShedShare)*n.usage[dimensionReplicas] {
 		return true
@@ -24,7 +24,13 @@ func (n *nodeModel) isRecovering() bool {
 	if n.WithheldShare > 0 && n.usage[dimensionLeaders] >= leaderLimit {
 		return true
 	}
-	return n.IsOverloaded || n.IsReportOutdated || !n.hasReturned && float64(n.laggingCount) > max(1, catchUpFraction*n.usage[dimensionReplicas])
+	return n.IsOverloaded || n.IsReportOutdated
+}
+
+// mustCatchUpFirst reports whether the node lags in too many ranges to take one from leader. A catch-up disturbs the
+// ranges that its receiver leads, so a returned node takes current ones only to relieve an overload (journal/zone-return.md).
+func (n *nodeModel) mustCatchUpFirst(leader *nodeModel) bool {
+	return float64(n.laggingCount) > max(1, catchUpFraction*n.usage[dimensionReplicas]) && (!n.hasReturned || !leader.IsOverloaded)
 }
 
 // hasWorseDiskThan reports whether the node's disk was impaired a moment ago, unless it only filled together with that of leader.
@@ -48,7 +54,7 @@ func (r *rangeModel) selectFollower(d dimension, isAcceptable func(*nodeModel) b
 
 // isWarmAndRecovered reports whether the member n may get the leadership of r although r has a usable leader.
 func (r *rangeModel) isWarmAndRecovered(n *nodeModel) bool {
-	return !n.isRecovering() && !n.hasWorseDiskThan(r.leader) && !slices.Contains(r.Stats.ColdNodes, n.ID)
+	return !n.isRecovering() && !n.mustCatchUpFirst(r.leader) && !n.hasWorseDiskThan(r.leader) && !slices.Contains(r.Stats.ColdNodes, n.ID)
 }
 
 // selectSuccessor returns the member that should take over from a leader that must step down, or nil.

@@ -144,7 +144,7 @@ func (m *Manager) getHealth() peer.Health {
 		diskState, isFreeingSpace = max(diskState, diskbudget.AtLimit), false
 	}
 	return peer.Health{
-		IsDiskStalled: m.isDiskStalled.Load(), IsLeaving: m.isLeaving.Load(), IsBacklogged: m.isBacklogged(),
+		IsDiskStalled: m.isDiskStalled.Load(), IsLeaving: m.isLeaving.Load(), IsBacklogged: m.isBacklogged() || m.disk.IsNearPassingPeak(),
 		Disk: diskState, DiskLimit: m.disk.GetLimit(), IsFreeingSpace: isFreeingSpace,
 		Report: m.getReport(), QueueDelay: m.Admission.Delays.GetRange(),
 	}

@@ -104,46 +104,57 @@ func (c testCluster) restartBehind(rangeCount, valueSize int) *nodetest.Member {
 	return follower
 }
 
-func TestReturnedNodeLeadsWhileItCatchesUp(t *testing.T) {
+// reportQueueDelay stands in for load, since simulated tasks take no time.
+func (c testCluster) reportQueueDelay(delay time.Duration, isBusy func(*nodetest.Member) bool) {
+	for _, member := range c.Nodes {
+		if controller := member.GetAdmission(); controller != nil && isBusy(member) {
+			controller.ObserveQueueDelay(c.Now(), delay)
+		}
+	}
+}
+
+func TestReturnedNodeRelievesOverloadedPeersWhileItCatchesUp(t *testing.T) {
 	const rangeCount = 60
 	runCluster(t, nodetest.Options{Settings: []string{"snapshot_rate=64KiB"}}, func(c testCluster) {
 		c.SetSetting("auto_balance", "true")
 		follower := c.restartBehind(rangeCount, 64<<10)
 		startTime := c.Now()
-		c.WaitUntil("the node has nearly its share of the leaderships", func() bool { return follower.GetHost().GetNodeLoad().LeaderCount >= rangeCount/4 })
+		for ; follower.GetHost() == nil || follower.GetHost().GetNodeLoad().LeaderCount < rangeCount/10 && !follower.IsReady(); c.Sleep(50 * time.Millisecond) {
+			c.reportQueueDelay(60*time.Millisecond, func(member *nodetest.Member) bool { return member != follower })
+		}
 		leadDelay := c.Now().Sub(startTime)
 		c.WaitUntil("the follower has caught up", follower.IsReady)
-		if duration := c.Now().Sub(startTime); leadDelay > duration/2 {
+		if duration := c.Now().Sub(startTime); leadDelay > duration*3/4 {
 			t.Errorf("the node got its leaderships after %s of a catch-up of %s", leadDelay, duration)
 		}
 	})
 }
 
-// The backlog alone takes at most 6 s. Simulated tasks take no time, so the test reports the delays.
+// The backlog takes 6 s at snapshot_rate, and 24 s at the quarter that any busy node keeps for transfers.
 func TestCatchUpYieldsToBusyNodesAndEnds(t *testing.T) {
 	const rangeCount = 24
 	for name, test := range map[string]struct {
-		isReceiverBusy bool
-		writeBytes     int
-		maxDuration    time.Duration
-	}{"receiver": {true, 0, time.Minute}, "sender": {false, 0, 2 * time.Minute}, "sender with writes": {false, 1 << 10, 3 * time.Minute}} {
+		isReceiverBusy           bool
+		writeBytes               int
+		minDuration, maxDuration time.Duration
+	}{
+		"receiver":           {true, 0, 15 * time.Second, time.Minute},
+		"sender":             {false, 0, time.Minute, 3 * time.Minute},
+		"sender with writes": {false, 1 << 10, time.Minute, 3 * time.Minute},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, nodetest.Options{Settings: []string{"snapshot_rate=64KiB"}}, func(c testCluster) {
 				follower := c.restartBehind(rangeCount, 16<<10)
 				keys, _ := listRangeKeys(rangeCount)
 				startTime := c.Now()
 				for index := 0; !follower.IsReady() && c.Now().Sub(startTime) < test.maxDuration; index++ {
-					for _, member := range c.Nodes {
-						if controller := member.GetAdmission(); controller != nil && (member == follower) == test.isReceiverBusy {
-							controller.ObserveQueueDelay(c.Now(), 40*time.Millisecond)
-						}
-					}
+					c.reportQueueDelay(40*time.Millisecond, func(member *nodetest.Member) bool { return (member == follower) == test.isReceiverBusy })
 					if c.Sleep(50 * time.Millisecond); test.writeBytes > 0 {
 						c.PutValue(newRandomValue(test.writeBytes), keys[index%rangeCount])
 					}
 				}
-				if duration := c.Now().Sub(startTime); duration < 15*time.Second || !follower.IsReady() {
-					t.Errorf("after %s the follower's readiness is %v, expected it from 15 s to %s", duration, follower.IsReady(), test.maxDuration)
+				if duration := c.Now().Sub(startTime); duration < test.minDuration || !follower.IsReady() {
+					t.Errorf("after %s the follower's readiness is %v, expected it from %s to %s", duration, follower.IsReady(), test.minDuration, test.maxDuration)
 				}
 			})
 		})

@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// maxPassingPeakDuration keeps a peak that does not pass from stopping a catch-up.
+const maxPassingPeakDuration = 3 * time.Second
+
 // countdown is the time for which an event still counts. It follows no clock, so a clock that jumps cannot prolong it.
 type countdown struct{ remaining atomic.Int64 }
 
@@ -26,13 +29,13 @@ type Budget struct {
 	// These are the fields of Usage.
 	limit, capacity, backlogBytes, evictableBytes              atomic.Int64
 	admittedBytes, unappliedBytes, reservedBytes, refusedBytes atomic.Int64
-	// fileBytes, state and hasReserve are from the last MeasureUsage, which is too slow for each write.
-	fileBytes  atomic.Int64
-	state      atomic.Uint32
-	hasReserve atomic.Bool
+	// These are from the last MeasureUsage, which is too slow for each write.
+	fileBytes                     atomic.Int64
+	state                         atomic.Uint32
+	hasReserve, isNearPassingPeak atomic.Bool
 
-	shortages                       [OutOfSpace + 1]countdown
-	refusal, upload, bucketResponse countdown
+	shortages                                    [OutOfSpace + 1]countdown
+	refusal, upload, bucketResponse, passingPeak countdown
 }
 
 // New returns a budget without a limit yet. Refused work must be retried within shortageDuration.
@@ -73,7 +76,17 @@ func (b *Budget) MeasureUsage() Usage {
 	b.fileBytes.Store(usage.getTotalBytes())
 	b.state.Store(uint32(usage.GetState()))
 	b.hasReserve.Store(usage.hasReserve())
+	if !usage.isNearPassingPeak() {
+		b.isNearPassingPeak.Store(false)
+	} else if !b.isNearPassingPeak.Swap(true) {
+		b.passingPeak.setDuration(maxPassingPeakDuration)
+	}
 	return usage
+}
+
+// IsNearPassingPeak reports whether entries that can wait should, as of the last MeasureUsage.
+func (b *Budget) IsNearPassingPeak() bool {
+	return b.isNearPassingPeak.Load() && b.passingPeak.isRunning()
 }
 
 // HasReserve reports whether the node could still store writes as of the last MeasureUsage, with or without headroom.
@@ -89,6 +102,7 @@ func (b *Budget) ReportShortage(state State) { b.shortages[state].setDuration(b.
 func (b *Budget) AdvanceTime(elapsed time.Duration) {
 	b.refusal.advanceTime(elapsed)
 	b.upload.advanceTime(elapsed)
+	b.passingPeak.advanceTime(elapsed)
 	b.bucketResponse.advanceTime(elapsed)
 	for state := range b.shortages {
 		b.shortages[state].advanceTime(elapsed)

@@ -115,3 +115,34 @@ func TestDeadTablesCountOnlyTowardsThePeak(t *testing.T) {
 		t.Errorf("the WAL limit after a small refusal is %d, expected %d", usage.GetWALLimit(), testLimit/8)
 	}
 }
+
+func TestCatchUpWaitsOnlyForAPeakThatPasses(t *testing.T) {
+	for name, test := range map[string]struct {
+		tablePercent, releasedPercent, walPercent int64
+		expected                                  bool
+	}{
+		"a full WAL":                 {66, 5, 13, false},
+		"dead tables and a full WAL": {66, 8, 12, true},
+		"no headroom":                {78, 0, 8, false},
+	} {
+		walBytes := test.walPercent * percentBytes
+		budget := newTestBudget(&Files{
+			TableBytes: test.tablePercent * percentBytes, ReleasedBytes: test.releasedPercent * percentBytes, WALBytes: walBytes, ClosedWALBytes: walBytes,
+		})
+		if budget.IsNearPassingPeak() != test.expected {
+			t.Errorf("%s: IsNearPassingPeak is not %v", name, test.expected)
+		}
+		budget.AdvanceTime(maxPassingPeakDuration)
+		if budget.MeasureUsage(); budget.IsNearPassingPeak() {
+			t.Errorf("%s: IsNearPassingPeak is true after maxPassingPeakDuration", name)
+		}
+	}
+}
+
+func TestSpareTablesDoNotStopACatchUp(t *testing.T) {
+	const spareBytes, walBytes = 7 * percentBytes, 13 * percentBytes
+	files := Files{TableBytes: 66 * percentBytes, ReleasedBytes: spareBytes, SpareTableBytes: spareBytes, WALBytes: walBytes, ClosedWALBytes: walBytes}
+	if newTestBudget(&files).IsNearPassingPeak() {
+		t.Error("IsNearPassingPeak is true at a peak of 86% that includes the spares")
+	}
+}

@@ -149,6 +149,14 @@ func (u *Usage) CanAdmitRetry() bool {
 	return u.GetState() != OutOfSpace && u.getRetainedBytes() < u.getShare(retainedLevel+margin)
 }
 
+// isNearPassingPeak reports whether clients' writes are about to be refused for space that flushes and the file system will free.
+func (u *Usage) isNearPassingPeak() bool {
+	// The budgets of the WAL and of the spares keep a busy node up to 4% and 2% below peakLevel.
+	peakBytes := u.getPeakBytes()
+	isNear := peakBytes-u.SpareTableBytes >= u.getShare(peakLevel-margin+1) || peakBytes >= u.getShare(peakLevel-1)
+	return isNear && u.getLastingBytes() < u.getShare(peakLevel-margin) && u.GetState() < AtLimit
+}
+
 func (u *Usage) hasReserve() bool {
 	return u.GetState() < Full && u.Shortage < AtLimit && u.getLastingBytes()-u.EvictableBytes < u.getShare(peakLevel-margin)
 }
