@@ -18,12 +18,9 @@ import (
 const (
 	// maxConcurrentTransferCount keeps the ranges that are between two leaders a small share of all.
 	maxConcurrentTransferCount = 64
-	// A transfer holds its slot only for as long as lets minTransferShare of the ranges start each second, but for minSlotDuration.
-	// The transfers of an overloaded leader take seconds, and it needs them most.
-	minTransferShare, minSlotDuration = 0.05, 100 * time.Millisecond
-	transferTimeout                   = 3 * time.Second
-	mergeTimeout                      = 15 * time.Second
-	moveCallTimeout                   = 5 * time.Second
+	transferTimeout            = 3 * time.Second
+	mergeTimeout               = 15 * time.Second
+	moveCallTimeout            = 5 * time.Second
 	// A move may take baseMoveTimeout plus moveTimeoutFactor times what snapshot_rate needs for one copy.
 	baseMoveTimeout   = 30 * time.Second
 	moveTimeoutFactor = 16
@@ -39,7 +36,6 @@ var errDeposed = errors.New("this node no longer leads the system range")
 func (c *coordinator) startOperations(operations []placement.Operation, cluster *placement.Cluster) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	rangeCount := len(cluster.Ranges)
 	for _, operation := range operations {
 		records := []*rangeRecord{c.ensureRangeRecord(operation.Range.ID)}
 		if operation.Kind == placement.OperationMerge {
@@ -54,14 +50,14 @@ func (c *coordinator) startOperations(operations []placement.Operation, cluster 
 			records[0].extendHold(cluster.Now.Add(loadHoldFactor * cluster.Settings.SplitDelay))
 		}
 		c.runningCount++
-		c.Scheduler.Go(func() { c.finishOperation(&operation, records, c.runOperation(&operation, moveTimeout, rangeCount)) })
+		c.Scheduler.Go(func() { c.finishOperation(&operation, records, c.runOperation(&operation, moveTimeout)) })
 	}
 }
 
-func (c *coordinator) runOperation(operation *placement.Operation, moveTimeout time.Duration, rangeCount int) error {
+func (c *coordinator) runOperation(operation *placement.Operation, moveTimeout time.Duration) error {
 	switch operation.Kind {
 	case placement.OperationTransfer:
-		return c.transferLeadership(operation, rangeCount)
+		return c.transferLeadership(operation)
 	case placement.OperationMerge:
 		return c.mergeRanges(operation, moveTimeout)
 	default:
@@ -69,20 +65,9 @@ func (c *coordinator) runOperation(operation *placement.Operation, moveTimeout t
 	}
 }
 
-func (c *coordinator) acquireTransferSlot(rangeCount int) (release func()) {
-	minRate := minTransferShare * float64(max(rangeCount, 1))
-	duration := max(time.Duration(maxConcurrentTransferCount/minRate*float64(time.Second)), minSlotDuration)
+func (c *coordinator) transferLeadership(operation *placement.Operation) error {
 	c.transferSlots.Acquire(1, time.Time{})
-	finished := c.Scheduler.NewSignal()
-	c.Scheduler.Go(func() {
-		finished.Wait(c.Scheduler.Now().Add(duration))
-		c.transferSlots.Release(1)
-	})
-	return finished.Notify
-}
-
-func (c *coordinator) transferLeadership(operation *placement.Operation, rangeCount int) error {
-	defer c.acquireTransferSlot(rangeCount)()
+	defer c.transferSlots.Release(1)
 	if !c.isLeading() {
 		return errDeposed
 	}
