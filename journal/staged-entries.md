@@ -2,7 +2,7 @@
 
 After [replication streams](replication-streams.md), an entry of two puts still had five forms: the leader encoded it, parsed it into a frame and parsed it again at apply,
 and each follower encoded it from the frame into its log and parsed it at apply. Between proposal and memtable that was 22% of a node, in a flat profile.
-The aim was to save 1.2 µs per put. **About 0.55 µs were saved.**
+The aim was to save 1.2 µs per put. **At most 0.5 µs were saved.**
 
 ## Design
 
@@ -42,6 +42,7 @@ The machine was busy, so each figure compares the workers' samples with the othe
 | The late responses' part of that | −0.6% | −1.5% |
 
 On a quiet machine, with the full dense job at 950,000 puts/s and the other changes of that half hour, staged entries took apply from 1.06 to 0.66 µs, and proposing and following together from 1.99 to 2.14.
+Later, at 1,100,000 puts/s, those three parts and the responses took 3.38 µs together, against 3.89 before. That difference includes the gain of [put batches](put-batches.md), and is from one run each.
 
 Atomic reports are never staged. In a cluster with `--atomic` at 70,000 puts/s, the parts that changed took 4.5% longer on the new node, or 1% of it. That node also had other changes, and the two old nodes differed by 1% of a node too.
 
