@@ -9,6 +9,21 @@
 **Fix.** From a queue delay of 20 ms on, a step is limited by a share of the ranges, up to an eighth, and a peer with an eighth of that delay is a receiver at any CPU use. A running transfer keeps the step's size.
 Below 20 ms nothing else changes, since hundreds of transfers would cost a healthy node more latency than they save.
 
-No run on real processes shows a gain for this change by itself ([runs](../cost-of-0.5-fixes.md#faults-at-high-load)).
+Beside receivers with spare CPU time or far fewer requests, the first step now moves 3% instead of nothing, and a few slow transfers no longer hold back the next step.
 
-**Test.** The cases with 4,096 ranges, and "busy peers without a queue", of `TestTransfersOfOneRound`.
+**Runs.** One one-core node leads all 9,000 ranges at 207,000 puts/s, and its peers are undrained. Each row is one run on a shared machine, whose speed changed between them, as the second column shows.
+
+| Balancer | p99 before the undrain, ms | Worst p99 after it | Seconds of 18 above 1 s |
+|---|---|---|---|
+| As in 0.4 | 352 | 3,408 | 14 |
+| Steps by share | 432 | 1,761 | 6 |
+| And the larger first step | 134 | 303 | 0 |
+| And more concurrent transfers by placement | 148 | 324 | 0 |
+
+Only the first two rows are comparable. An earlier pair went the other way: 1.5 s for the second variant, and 4.8 s for the last. In four later runs the node was not overloaded, and the balancers did not differ.
+So the steps by share probably help, and **no gain is proved for the larger first step**. The additional concurrent transfers were removed again (`bf32b50c` has them).
+
+**What remains.** A node that is starved of CPU time still leads all or nothing once it counts as degraded. With half a core at 167,000 puts/s, the balancer took 3,000 leaders to 2,500 at a p99 of 40 to 460 ms; the degradation monitor then took all, and p99 was 30 to 50 ms.
+Following alone needed 39% of that core, so none was the better number. Their return caused a second with 1.4 s, and a relapse. `tierkv bench layout dense --fault slow --downtime 35s` shows such a node's leaders in each second.
+
+**Test.** The cases with 4,096 ranges, "the first round of an overload" and "busy peers without a queue", of `TestTransfersOfOneRound`.

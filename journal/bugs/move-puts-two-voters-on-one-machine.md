@@ -10,3 +10,5 @@ Only one of 2 and 4 can run. The disk returned and displaced node 4, and was dam
 **Fix.** It refuses a receiver at the address of a replaced node that would stay, and names that node as the source to use.
 
 **Test.** `TestMoveRefusesSuccessorOfRemainingVoter` in internal/operations/admin. The seed passes with the fix.
+
+The simulator had a gap in the same run: after an unmounted disk, it flipped bits on that machine although one of its ranges had already lost a voter. It now skips that flip (`hasVoterWithoutDisk`).
