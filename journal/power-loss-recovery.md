@@ -26,6 +26,14 @@ The builds alternated, without PGO, on a machine whose other CPUs were overloade
 In the last run the same work took up to twice the CPU time, and the crash was slow too. Three earlier runs, with the last steps below, had stalls of 6.4 to 7.5 s, against 4.1 to 4.9 s after the crash.
 
 **The limit** is the crash's time: the same replay and elections, plus one round trip and three syncs. No CPU was idle until 90% of the disks were confirmed, so the nodes were computing and not waiting.
+
+On a quiet machine, one run each of `1499e0fa` had no wrong answer. The target of 10 s is met on six nodes, and **missed on 24**. The old build did not run beside these.
+
+| Cluster | Longest stall | Failed puts | Afterwards |
+|---|---|---|---|
+| 24 nodes on eight CPUs, 48,000 ranges, 30,000 puts/s | 11.5 s, and 4.3 s after a crash; the bug's report had 36 and 7.4 s | 6 | The ratio of 2.7 fails the limit of 2.5 in `power_loss_recovery.py`. The run was not profiled. |
+| Six nodes of two cores, real disks, 18,000 ranges, 525,000 puts/s (60% of their peak) | 4.6 s | 0 | Started after 2.3 to 2.5 s, and confirmed after 2.9 to 3.2. The p99 was 15 ms again after 12 s. Nodes led 2,442 to 3,696 ranges at first, and 2,913 to 3,094 after about 30 s. |
+
 **What stands in the way.** Each node still visits all its replicas once for each peer that asks, and decodes three entries for each range of the cluster. A waiting replica also costs a tick every 100 ms. Both are mostly cache misses.
 
 ## The changes, and why each keeps the evidence

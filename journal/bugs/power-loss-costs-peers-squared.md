@@ -1,4 +1,4 @@
-# Confirming the disks after a power loss cost ranges times peers squared (M3)
+# Confirming the disks after a power loss cost ranges times peers squared (M3, fixed in part)
 
 **Found by** a model-run test of 24 local nodes, whose records under `/dev/shm` it removed.
 
@@ -12,4 +12,5 @@ The evidence that a floor or a confirmation needs is the same; [power-loss-recov
 **Cost.** Two additions to the protocol between nodes, each with a fallback for release 0.4. If the surveying node fails or is partitioned, the others survey for themselves one attempt later.
 
 **Tests.** `TestAnswerSetEqualsFullComputation` and `TestWorkPerRangeIsIndependentOfPeerCount` in internal/replication/votebound; `TestPowerLossAddsFewBytesToRestart` and `TestAnswersOfManyPeersShareSaves` in internal/server/node.
-The last two replace `TestKnownIssueEvidenceGrowsWithCluster`, which expected a fix that is unsafe: answers without the ranges that the peer does not share with the caller.
+
+**Still open.** That case now stalls for 11.5 s against 4.3 s, which misses the target of 10 s. Each node still decodes the replicas of the whole cluster, as `TestKnownIssueEvidenceGrowsWithCluster` shows. Merely omitting the unshared ones is unsafe.
