@@ -19,6 +19,7 @@ A damaged object cannot be compared, and the first version of this fix therefore
 **What an independent check found.** The comparison excused a missing key if any part of its cold table was evicted, so a split exposed the gap. It now decides by key, and what it cannot compare counts as evicted. Replicas that had all found a difference still rebuilt the object, so that result is now stored and passed on. An upgrade in a bucket outage went on until no replica could serve hot keys, so such a replica now avoids the leadership, and `node wait-ready` waits for its comparison.
 
 **Why that rebuild is not automatic.** The second version made it so, and required two copies of a clipped table. That left a last copy unusable, and still answered wrongly: if every copy has one gap, and its table is lost before any comparison, only a missing key of a whole table shows the gap. Such a cluster is identical to one without a gap, so no automatic rule can serve one and refuse the other. Reads now fail, the copies stay, and the operator, who may have the object in a backup, decides. That costs an operator's step where 0.4 repaired by itself, for objects that are damaged during this one upgrade.
+A model-run check found that the copies did not stay: an urgent eviction gave up on the repair after 30 s, and dropped all three. Disk pressure now evicts unverified tables only after their objects were read intact, and writes are refused instead (`TestDiskPressureKeepsUnverifiedCopies`, whose case of an outage also passes without the fix). `status` still reports the object only after a collection cycle.
 
 **Simulator.** It checks each hot list before and after every change, from its own decoding of the tables, and a directed fault shuffles the steps above. A backfill now also follows a checkpoint, since its tables could reflect range deletions that the stored state lacked.
 

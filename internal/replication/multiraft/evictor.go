@@ -156,6 +156,7 @@ func (m *Manager) evictTables(windows retentionWindows, cause nodeapi.EvictionCa
 			record := replicarecord.NewHot(s.replica.GetHot().Version, s.replica.GetHot().EvictedGenerations)
 			eviction := nodeapi.Eviction{
 				State: s.replica.GetState(), Leader: s.route.Leader, Before: record.EvictedGenerations, References: references[len(references)-count:],
+				AwaitsComparison: s.replica.GetHot().AwaitsComparison(),
 			}
 			plans[s] = evictionPlan{eviction.State, window}
 			record.DropOldest(count)

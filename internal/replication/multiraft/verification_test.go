@@ -4,16 +4,19 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/operations/verify"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/platform/vfs"
 	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
 	"github.com/curlew-grid/tierkv/internal/routing/importapi"
 	"github.com/curlew-grid/tierkv/internal/storage/engine"
@@ -252,4 +255,49 @@ func TestUnverifiedCopiesAreNotUsedAutomatically(t *testing.T) {
 		c.EvictAll()
 		c.requireUnverifiedCount(0)
 	})
+}
+
+func TestDiskPressureKeepsUnverifiedCopies(t *testing.T) {
+	for _, isBucketDown := range []bool{false, true} {
+		t.Run(fmt.Sprint("bucket down ", isBucketDown), func(t *testing.T) {
+			runCluster(t, nodetest.Options{LogLevel: slog.LevelError + 1}, func(c testCluster) {
+				c.uploadGeneration(func() { c.PutValue("new", "c", "e") })
+				c.Bucket.SetObject(c.GetManifest().Runs[0][0].Table.Object.GetName(c.ReadSystemState().ClusterID), nil)
+				c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+				for _, member := range c.Nodes {
+					c.upgradeNode(member, 0)
+				}
+				c.Bucket.SetFaults(objstore.Faults{})
+				c.Sleep(time.Minute)
+				c.Bucket.SetFaults(objstore.Faults{IsDown: isBucketDown})
+				for _, member := range c.Nodes {
+					member.Disk.SetFaults(vfs.Faults{Capacity: member.Disk.GetAllocatedBytes() + 12<<20})
+				}
+				value, random := make([]byte, 256<<10), rand.NewChaCha8([32]byte{})
+				var keys []string
+				for index := range 200 {
+					_, _ = random.Read(value)
+					keys = append(keys, fmt.Sprint("filler/", index))
+					if c.Router.Execute(kv.Request{Kind: kv.KindPut, Key: []byte(keys[index]), Value: value}, c.GetDeadline()).Status != kv.StatusOK {
+						break
+					} else if c.Sleep(time.Second); index == 199 {
+						t.Fatal("no put was refused, so the disks are not full")
+					}
+				}
+				c.Sleep(2 * time.Minute)
+				for _, member := range c.Nodes {
+					member.Disk.SetFaults(vfs.Faults{})
+				}
+				c.Bucket.SetFaults(objstore.Faults{})
+				c.Sleep(time.Minute)
+				c.DeleteKeys(keys...)
+				c.acceptUnverifiedCopies()
+				c.Sleep(5 * time.Minute)
+				c.requireUnverifiedCount(0)
+				if response := c.GetKey("c"); string(response.Value) != "new" {
+					t.Errorf("the response is %+v, expected the value new", response)
+				}
+			})
+		})
+	}
 }

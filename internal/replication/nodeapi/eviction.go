@@ -33,6 +33,8 @@ type Eviction struct {
 	Before, After deletion.Map
 	// References are the hot tables to drop.
 	References []engine.Reference
+	// AwaitsComparison is set if the tables are from release 0.4, so that only an operator can have an object rebuilt from them.
+	AwaitsComparison bool
 }
 
 // DropsCopies reports whether the hot tables may hold some writes of a cold reference.

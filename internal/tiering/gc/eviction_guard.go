@@ -82,6 +82,9 @@ func (g *evictionGuard) selectHeldEvictions(cause nodeapi.EvictionCause, evictio
 	last := g.lastSuspensionTime.Load()
 	isRoutinePressure := cause >= nodeapi.EvictionByDiskPressure && (last == nil || g.Scheduler.Now().Sub(*last) > repairPeriod)
 	if isRoutinePressure && (g.Objects.IsUnavailable() || g.Objects.HasBucketConflict()) {
+		for index := range evictions {
+			isHeld[index] = evictions[index].AwaitsComparison
+		}
 		return isHeld
 	}
 	// An upload may have gone to a copy of the bucket while the objecting witness was silent, and a check would find it there.
@@ -127,6 +130,10 @@ func (g *evictionGuard) selectHeldEvictions(cause nodeapi.EvictionCause, evictio
 				mayEvict = cause == nodeapi.EvictionUrgent
 			default:
 				mayEvict = content == contentIntact || !isByAge
+			}
+			if evictions[index].AwaitsComparison && cause >= nodeapi.EvictionByDiskPressure {
+				// No automatic repair ends this wait, so a timeout would drop the last copies.
+				mayEvict = result == presenceFound && content == contentIntact
 			}
 			isHeld[index] = isHeld[index] || !mayEvict || hasConflict || isByAge && !isCompared
 			if result == presenceNewlyMissing {
