@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -26,6 +27,9 @@ import (
 // progressTimeout bounds each step that must succeed in a cluster without faults.
 const progressTimeout = 2 * time.Minute
 
+// unknownCount is the version1Count of an attempt that did not read all manifests.
+const unknownCount = math.MaxInt
+
 // runFinalChecks requires the cluster to recover by itself, and to give the same answers from hot tables, from the bucket and after a power loss.
 func (c *client) runFinalChecks() error {
 	for _, step := range []struct {
@@ -45,7 +49,7 @@ func (c *client) runFinalChecks() error {
 		{"verification", func() error { return c.waitUntil(c.verifyCluster) }},
 		{"timed jobs", c.checkTimedJobs},
 		{"tiering", c.tierAllKeys},
-		{"collection", func() error { return c.waitUntil(c.collectGarbage) }},
+		{"collection", func() error { return c.waitForCollection(c.collectGarbage) }},
 		{"cold read-back", c.readAllKeys},
 		{"cold key groups", c.checkGroups},
 		{"named snapshots", c.readAllSnapshots},
@@ -296,32 +300,54 @@ func (c *client) tierAllKeys() error {
 	return err
 }
 
+// waitForCollection repeats collect until it succeeds. Compaction upgrades one version 1 table of a range per poll, and each
+// upgrade leaves new garbage. So progressTimeout restarts whenever version1Count falls below all of its earlier values.
+func (c *client) waitForCollection(collect func() (version1Count int, _ error)) error {
+	deadline, minCount := c.getDeadline(progressTimeout), unknownCount
+	for ; ; c.process.Sleep(5 * pollInterval) {
+		count, err := collect()
+		if count < minCount && minCount != unknownCount {
+			deadline = c.getDeadline(progressTimeout)
+		}
+		if minCount = min(minCount, count); err == nil || c.process.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
 // collectGarbage fails unless the bucket then holds exactly the referenced objects. A concurrent compaction or a late put calls for another attempt.
-func (c *client) collectGarbage() error {
+// version1Count is the number of the ranges' references to tables of format version 1, or unknownCount.
+func (c *client) collectGarbage() (version1Count int, _ error) {
 	if report, err := gc.RunCollection(c.router, 0, c.getDeadline(progressTimeout)); err != nil {
-		return err
+		return unknownCount, err
 	} else if report.PinnedObjects > 0 {
 		// cyclePower has rebooted all voters of the system range. The next attempt deletes the objects.
 		if err := gc.UnpinObjects(c.router, c.getDeadline(progressTimeout)); err != nil {
-			return err
+			return unknownCount, err
 		}
 	}
 	var stored []string
 	referenced, err := c.listSnapshotObjects()
 	if err != nil {
-		return err
+		return unknownCount, err
 	}
 	err = gc.VisitManifests(c.router, c.getDeadline(progressTimeout), func(visited gc.RangeManifest) {
 		for reference := range visited.Manifest.ListReferences() {
 			referenced = append(referenced, reference.Table.Object.GetName(c.clusterID))
+			if reference.Table.Info.IsVersion1() {
+				version1Count++
+			}
 		}
 	})
+	if err != nil {
+		return unknownCount, err
+	}
 	slices.Sort(referenced)
 	for _, object := range slices.Concat(c.bucket.ListObjects(manifest.GetObjectPrefix(c.clusterID)), c.bucket.ListObjects(overflow.GetPrefix(c.clusterID))) {
 		stored = append(stored, object.Name)
 	}
-	if referenced = slices.Compact(referenced); err == nil && !slices.Equal(referenced, stored) {
+	if referenced = slices.Compact(referenced); !slices.Equal(referenced, stored) {
 		err = fmt.Errorf("the bucket holds the objects %v, expected %v", stored, referenced)
 	}
-	return err
+	return version1Count, err
 }
