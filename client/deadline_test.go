@@ -78,10 +78,27 @@ func TestWriterTimeoutOfBusyKeyRunsFromItsLastResult(t *testing.T) {
 				requireError(t, writer.PutIf(t.Context(), []byte("k"), value, condition, 0), nil)
 				condition = RequireValue(value)
 			}
-			_ = writer.Close()
+			_ = writer.Flush(t.Context())
 			if elapsed, limit := time.Since(startTime), time.Duration(servedCount)*delay+timeout*3/2; successCount != servedCount || elapsed > limit {
 				t.Errorf("%d writes succeeded in %s, expected %d in at most %s", successCount, elapsed, servedCount, limit)
 			}
 		})
 	}
+}
+
+func TestWriterCloseIsBoundedByTimeout(t *testing.T) {
+	const writeCount, delay, timeout = 1000, 10 * time.Millisecond, time.Second
+	runWithDelayedNode(t, delay, func(serve func() kv.Response) kv.Response { return serve() }, func(t *testing.T, client *Client) {
+		writer := client.NewWriter(WriterOptions{Timeout: timeout})
+		for range writeCount {
+			requireError(t, writer.PutIf(t.Context(), []byte("k"), []byte("v"), RequireAbsent(), 0), nil)
+		}
+		// The initial deadlines pass, so the backlog depends on renewals.
+		time.Sleep(2 * timeout)
+		startTime := time.Now()
+		err := writer.Close()
+		if elapsed := time.Since(startTime); err == nil || elapsed < timeout*9/10 || elapsed > timeout*11/10 {
+			t.Errorf("Close returned %v after %s, expected an error after %s", err, elapsed, timeout)
+		}
+	})
 }

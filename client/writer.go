@@ -29,7 +29,7 @@ type WriterOptions struct {
 	// MaxPendingBytes bounds their keys and values. The default is 128 MiB.
 	MaxPendingBytes int
 	// Timeout bounds the retries of each write. The default is 30 seconds.
-	// It restarts while an unsent write waits behind others that succeed, as on a slow link or for a busy key, unless a node is overloaded.
+	// Until Close, it restarts while an unsent write waits behind others that succeed, as on a slow link or for a busy key, unless a node is overloaded.
 	Timeout time.Duration
 }
 
@@ -56,6 +56,7 @@ type Writer struct {
 	router  *router.Router
 	options WriterOptions
 	keySeed maphash.Seed
+	renewal *router.DeadlineRenewal
 
 	mutex        sync.Mutex
 	writes       writeTable
@@ -111,7 +112,7 @@ func (c *Client) NewWriter(options WriterOptions) *Writer {
 	options.MaxPending = cmp.Or(max(options.MaxPending, 0), defaultMaxPending)
 	options.MaxPendingBytes = cmp.Or(max(options.MaxPendingBytes, 0), defaultMaxPendingBytes)
 	options.Timeout = cmp.Or(max(options.Timeout, 0), defaultWriteTimeout)
-	return &Writer{router: c.router, options: options, keySeed: maphash.MakeSeed()}
+	return &Writer{router: c.router, options: options, keySeed: maphash.MakeSeed(), renewal: &router.DeadlineRenewal{Timeout: options.Timeout}}
 }
 
 // Put starts to set the value of key, and copies both. It blocks only while the writer is at a limit, until ctx ends.
@@ -141,7 +142,7 @@ func (w *Writer) startWrite(ctx context.Context, kind kv.Kind, key, value []byte
 	buffer := append(append(slices.Grow(write.buffer[:0], size), key...), value...)
 	request.Key, request.Value = buffer[:len(key):len(key)], buffer[len(key):]
 	*write = pendingWrite{
-		operation: router.Operation{Request: request, Deadline: time.Now().Add(w.options.Timeout), RenewedTimeout: w.options.Timeout, Completer: write},
+		operation: router.Operation{Request: request, Deadline: time.Now().Add(w.options.Timeout), Renewal: w.renewal, Completer: write},
 		writer:    w, buffer: buffer, keyHash: keyHash, tag: tag, sequence: w.addPending(size),
 	}
 	previous := w.writes.replaceNewest(write)
@@ -338,10 +339,12 @@ func (w *Writer) Flush(ctx context.Context) error {
 	return current.firstErr
 }
 
-// Close refuses further writes and then flushes. That ends at most WriterOptions.Timeout after the last success.
+// Close refuses further writes and then flushes, which WriterOptions.Timeout bounds.
+// Writes that are still queued then fail, so call Flush first to wait for a longer backlog.
 func (w *Writer) Close() error {
 	w.mutex.Lock()
 	w.isClosed = true
+	w.renewal.StopRenewals(time.Now())
 	w.mutex.Unlock()
 	return w.Flush(context.Background())
 }

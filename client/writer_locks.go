@@ -72,7 +72,7 @@ func (w *Writer) WriteAtomically(ctx context.Context, writes []Write, tag uint64
 
 func (w *Writer) startLockedWrite(ctx context.Context, write *lockedWrite, request *kv.Request, tag uint64) error {
 	*write = lockedWrite{
-		operation: router.Operation{Request: *request, RenewedTimeout: w.options.Timeout, Completer: write},
+		operation: router.Operation{Request: *request, Renewal: w.renewal, Completer: write},
 		writer:    w, buffer: write.buffer, tag: tag, size: request.GetDataSize(), locks: write.locks[:0],
 	}
 	w.mutex.Lock()
@@ -162,7 +162,7 @@ func (p *pendingWrite) unblockSuccessor(ready []*router.Operation, finished *rou
 func inheritDeadline(successor, finished *router.Operation) {
 	deadline := finished.Deadline
 	if finished.Response.Status <= kv.StatusConditionFailed {
-		deadline = time.Now().Add(successor.RenewedTimeout)
+		deadline = successor.Renewal.ComputeDeadline(time.Now())
 	}
 	if deadline.After(successor.Deadline) {
 		successor.Deadline = deadline

@@ -13,7 +13,7 @@
 
 **Wrong guess.** The limit of writes in flight first stayed until answers raised it. 4,096 deletions that waited for the bucket then blocked all hot reads of their connection, so it is lifted when answers stop.
 
-**Cost.** `Writer.Close` can take longer than `Timeout`, for as long as writes succeed.
+**Cost.** `Writer.Flush` can take longer than `Timeout`, for as long as writes succeed. `Close` [cannot](writer-close-exceeds-timeout.md).
 
 **After.** About 24,000 acknowledgements in every 10 s, and no error, on the slow link; no error for the busy key.
 

@@ -15,9 +15,9 @@ type Operation struct {
 	Request kv.Request
 	// Deadline ends the retries. A zero Deadline never passes. For a node's router, it also ends the time in which a leader accepts a write.
 	Deadline time.Time
-	// RenewedTimeout, unless zero, postpones Deadline to that long after each result on the connection in whose queue the first attempt waits.
+	// Renewal, unless nil, postpones Deadline after each result on the connection in whose queue the first attempt waits.
 	// It does not apply within 30 s of a refusal for lack of CPU time.
-	RenewedTimeout time.Duration
+	Renewal *DeadlineRenewal
 	// SkipsBackoff makes the operation complete with its failure where it would wait for its next attempt.
 	SkipsBackoff bool
 	// IsDeferrable lets the first attempt wait up to maxDeferralPeriod for others, or until SendDeferred. The router clears it.

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
@@ -56,10 +57,31 @@ func (p *classProgress) estimateAnswerTime() time.Duration {
 	return latency + min(latency/2, maxLatencyMargin)
 }
 
-// renewDeadline applies Operation.RenewedTimeout to a queued operation. It requires the mutex.
+// DeadlineRenewal restarts the timeout of the operations that share it. It is safe for concurrent use.
+type DeadlineRenewal struct {
+	Timeout     time.Duration
+	maxDeadline atomic.Pointer[time.Time]
+}
+
+// StopRenewals keeps all deadlines within Timeout of stopTime. Only the first call has an effect.
+func (r *DeadlineRenewal) StopRenewals(stopTime time.Time) {
+	maxDeadline := stopTime.Add(r.Timeout)
+	r.maxDeadline.CompareAndSwap(nil, &maxDeadline)
+}
+
+// ComputeDeadline returns the deadline that follows from a result at resultTime.
+func (r *DeadlineRenewal) ComputeDeadline(resultTime time.Time) time.Time {
+	deadline := resultTime.Add(r.Timeout)
+	if maxDeadline := r.maxDeadline.Load(); maxDeadline != nil && maxDeadline.Before(deadline) {
+		return *maxDeadline
+	}
+	return deadline
+}
+
+// renewDeadline applies Operation.Renewal to a queued operation. It requires the mutex.
 func (c *connection) renewDeadline(operation *Operation) {
-	if class := operation.getClass(); operation.RenewedTimeout != 0 && !operation.attempts.hasPriority() && c.throttles[class].isExempt(operation, c.tick) {
-		if deadline := c.progress[class].answerTime.Add(operation.RenewedTimeout); deadline.After(operation.Deadline) {
+	if class := operation.getClass(); operation.Renewal != nil && !operation.attempts.hasPriority() && c.throttles[class].isExempt(operation, c.tick) {
+		if deadline := operation.Renewal.ComputeDeadline(c.progress[class].answerTime); deadline.After(operation.Deadline) {
 			operation.Deadline = deadline
 		}
 	}

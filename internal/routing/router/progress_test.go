@@ -33,7 +33,7 @@ func TestRenewedTimeoutLastsWhileTheQueueMoves(t *testing.T) {
 				results.statusCounts[operation.Response.Status]++
 			})
 			for index := range putCount {
-				f.router.Submit(&Operation{Request: newPut(fmt.Sprint(index), "v"), Deadline: f.Now().Add(timeout), RenewedTimeout: timeout, Completer: completer})
+				f.router.Submit(&Operation{Request: newPut(fmt.Sprint(index), "v"), Deadline: f.Now().Add(timeout), Renewal: &DeadlineRenewal{Timeout: timeout}, Completer: completer})
 			}
 			f.waitForResults(&results)
 			if delay := f.Now().Sub(idleTime); results.statusCounts[kv.StatusOK] != servedCount || delay > timeout+time.Second {
@@ -97,11 +97,38 @@ func TestRenewedTimeoutAppliesAgainAfterAnOverload(t *testing.T) {
 		for ; f.Now().Sub(startTime) < 70*time.Second; f.Sleep(250 * time.Millisecond) {
 			// The first puts are few, so that none is in flight for long.
 			for ; count < min(pendingCount, 50+int(f.Now().Sub(startTime)/time.Millisecond)); count++ {
-				f.router.Submit(&Operation{Request: newPut("k", "v"), Deadline: f.Now().Add(timeout), RenewedTimeout: timeout, Completer: completer})
+				f.router.Submit(&Operation{Request: newPut("k", "v"), Deadline: f.Now().Add(timeout), Renewal: &DeadlineRenewal{Timeout: timeout}, Completer: completer})
 			}
 		}
 		if lastFailure == 0 || lastFailure > 31*time.Second {
 			t.Errorf("the last put failed after %s, expected failures only within 30 s of the refusal", lastFailure)
+		}
+	})
+}
+
+func TestStoppedRenewalsEndAMovingQueue(t *testing.T) {
+	const putCount, timeout = 60_000, 10 * time.Second
+	runSimulated(t, func(f *simulatedFixture) {
+		f.requireStatus(newGet("k"), kv.StatusNotFound)
+		idleTime, resultTime, results := f.Now(), f.Now(), putResults{pendingCount: putCount, statusCounts: map[kv.Status]int{}}
+		f.delayAttempts(func(keyspace.NodeID) time.Duration {
+			delay := max(0, idleTime.Sub(f.Now())) + time.Millisecond
+			idleTime = f.Now().Add(delay)
+			return delay
+		})
+		renewal, completer := &DeadlineRenewal{Timeout: timeout}, CompleterFunc(func(operation *Operation) {
+			results.pendingCount, resultTime = results.pendingCount-1, f.Now()
+			results.statusCounts[operation.Response.Status]++
+		})
+		for index := range putCount {
+			f.router.Submit(&Operation{Request: newPut(fmt.Sprint(index), "v"), Deadline: f.Now().Add(timeout), Renewal: renewal, Completer: completer})
+		}
+		f.Sleep(2 * timeout)
+		stopTime := f.Now()
+		renewal.StopRenewals(stopTime)
+		f.waitForResults(&results)
+		if elapsed := resultTime.Sub(stopTime); elapsed > timeout+2*tickInterval || results.statusCounts[kv.StatusUnknown] > 0 {
+			t.Errorf("results %v, the last %s after StopRenewals; expected no unknown outcome and at most %s", results.statusCounts, elapsed, timeout)
 		}
 	})
 }

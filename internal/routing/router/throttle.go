@@ -22,7 +22,7 @@ const (
 	targetDelayTicks = int(750 * time.Millisecond / tickInterval)
 	// reopeningTicks after the last refusal or slow answer, fast answers double the window in each round trip.
 	reopeningTicks = int(time.Second / tickInterval)
-	// exemptionTicks after the last refusal, Operation.RenewedTimeout applies again.
+	// exemptionTicks after the last refusal, Operation.Renewal applies again.
 	exemptionTicks = int(30 * time.Second / tickInterval)
 	// maxAnswerTime is the part of its timeout that a request needs at an overloaded node, if that is less than half.
 	maxAnswerTime = 5 * time.Second
@@ -55,7 +55,7 @@ func (t *throttle) isActive() bool { return t.windowWeight != 0 }
 // isExempt reports whether operation may wait for its turn instead of being refused. A backlog keeps the throttle active,
 // even if a slow link has long been its only cause.
 func (t *throttle) isExempt(operation *Operation, tick int) bool {
-	return !t.isActive() || operation.RenewedTimeout != 0 && tick-t.refusalTick >= exemptionTicks
+	return !t.isActive() || operation.Renewal != nil && tick-t.refusalTick >= exemptionTicks
 }
 
 // isThrottled requires the mutex.
