@@ -25,4 +25,5 @@ After other changes to the write path, larger samples showed two more causes:
 
 **What remains.** A write that is in flight at the loss may have only 5 s left. No sender can prevent that from being too little after a large enough loss.
 
-**Tests.** `TestCPULossInOverloadKeepsOutcomes`, which allows 1% for a quarter of the CPU time and none otherwise, and `TestThrottleReopensAlthoughSlowDiskKeepsLatencyHigh`.
+**Tests.** `TestCPULossInOverloadKeepsOutcomes`, which allows no unknown outcome with a half or a third of the CPU time, and `TestThrottleReopensAlthoughSlowDiskKeepsLatencyHigh`.
+`TestKnownIssueCPULossInOverloadLosesOutcomes` shows the remainder with a quarter, and fails above 1%.

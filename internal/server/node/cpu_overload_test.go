@@ -113,18 +113,45 @@ func TestOverloadIsRefusedWithoutElections(t *testing.T) {
 	})
 }
 
-// A write that is in flight at the loss has at least 5 s left, which only the largest loss can exceed.
+const cpuLossRate, cpuLossDuration = 8000, 20 * time.Second
+
+// countUnknownAfterCPULoss divides the CPU time of overloaded nodes by slowdown, and returns the number of unknown outcomes.
+func countUnknownAfterCPULoss(t *testing.T, slowdown int, seed uint64) (unknownCount int) {
+	nodetest.Run(t, nodetest.Options{Seed: seed, Settings: []string{"auto_split=false"}}, func(c *nodetest.Cluster) {
+		routers := prepareLimitedCluster(c)
+		c.GoAfter(5*time.Second, func() { c.LimitCPU(time.Duration(slowdown) * cpuTimePerByte) })
+		unknownCount = offerPuts(c, routers, cpuLossRate, cpuLossDuration).statusCounts[kv.StatusUnknown]
+	})
+	t.Logf("1/%d of the CPU time gives %d unknown outcomes with seed %d", slowdown, unknownCount, seed)
+	return unknownCount
+}
+
 func TestCPULossInOverloadKeepsOutcomes(t *testing.T) {
 	testcheck.SkipUnlessLong(t)
 	t.Parallel()
-	const rate, duration = 8000, 20 * time.Second
-	for slowdown, maxUnknownCount := range map[int]int{2: 0, 3: 0, 4: rate * int(duration/time.Second) / 100} {
-		nodetest.Run(t, nodetest.Options{Settings: []string{"auto_split=false"}}, func(c *nodetest.Cluster) {
-			routers := prepareLimitedCluster(c)
-			c.GoAfter(5*time.Second, func() { c.LimitCPU(time.Duration(slowdown) * cpuTimePerByte) })
-			if result := offerPuts(c, routers, rate, duration); result.statusCounts[kv.StatusUnknown] > maxUnknownCount {
-				t.Errorf("1/%d of the CPU time gives %v, expected at most %d unknown outcomes", slowdown, result.statusCounts, maxUnknownCount)
-			}
-		})
+	for _, slowdown := range []int{2, 3} {
+		if countUnknownAfterCPULoss(t, slowdown, 0) > 0 {
+			t.Errorf("1/%d of the CPU time gives unknown outcomes, expected none", slowdown)
+		}
 	}
+}
+
+// A write that is in flight at the loss has at least 5 s left, which a large loss exceeds in about a third of the schedules.
+func TestKnownIssueCPULossInOverloadLosesOutcomes(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
+	t.Parallel()
+	const seedCount, maxUnknownCount = 40, cpuLossRate * int(cpuLossDuration/time.Second) / 100
+	testcheck.ExpectTriggeredFailure(t, "writes end as unknown", func(losesCPU bool) bool {
+		if !losesCPU {
+			return countUnknownAfterCPULoss(t, 1, 0) > 0
+		}
+		unknownCount := 0
+		for seed := uint64(0); seed < seedCount && unknownCount == 0; seed++ {
+			unknownCount = countUnknownAfterCPULoss(t, 4, seed)
+		}
+		if unknownCount > maxUnknownCount {
+			t.Errorf("%d unknown outcomes, expected at most %d", unknownCount, maxUnknownCount)
+		}
+		return unknownCount > 0
+	})
 }
