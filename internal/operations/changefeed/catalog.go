@@ -68,6 +68,9 @@ func (s *service) serveCreate(target nodeapi.RangeTarget, request feedapi.Create
 			return feed, err
 		}
 		feed, _ = state.Feeds.FindByID(request.Feed.ID)
+	} else if feed.ID != request.Feed.ID && !feed.IsActive && !feed.IsInterrupted && feed.Prefix == request.Prefix {
+		// The caller repeats its lookup, and then finishes this feed.
+		return feed, kv.NewError(kv.StatusConditionFailed, "an unfinished feed named %q was added meanwhile", feed.Name)
 	} else if feed.ID != request.Feed.ID || feed.IsInterrupted {
 		return feed, kv.NewError(kv.StatusInvalid, "a feed named %q already exists", feed.Name)
 	}

@@ -19,6 +19,8 @@ import (
 	"github.com/curlew-grid/tierkv/internal/operations/grouping"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/routing/feedapi"
 	"github.com/curlew-grid/tierkv/internal/routing/importapi"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
@@ -410,6 +412,32 @@ func TestCreationSurvivesACrashAtEveryStep(t *testing.T) {
 			c.WaitUntil("the feed is created", func() bool { return copied != nil })
 			log := putAndLog(c, nil, "1", "a", "z")
 			requireChanges(t, copied.TakeLog(), log)
+		})
+	}
+}
+
+func TestRepeatFinishesCreationThatCommitsAfterItsLookup(t *testing.T) {
+	for _, prefix := range []keyspace.Key{"m/", "other/"} {
+		nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+			client, unfinished := c.NewFeedClient(), &feedmeta.Descriptor{ID: 2, Name: "meters", Prefix: "m/"}
+			execute := client.Execute
+			client.Execute = func(operation *router.Operation) {
+				if execute(operation); len(c.ReadSystemState().Feeds.Descriptors) == 0 {
+					command := &system.Command{Feed: &system.FeedCommand{ReadVersion: c.ReadSystemState().Version, Add: unfinished}}
+					_, err := c.FindSystemLeader().GetHost().Propose(keyspace.SystemRangeID, &rangestate.Command{System: command}).Wait(c.GetDeadline())
+					c.RequireNoError(err)
+				}
+			}
+			feed, err := client.CreateFeed("meters", prefix)
+			if prefix != unfinished.Prefix {
+				requireStatus(t, err, kv.StatusInvalid, "already exists")
+				return
+			}
+			if c.RequireNoError(err); feed.ID != unfinished.ID || !feed.IsActive {
+				t.Errorf("the feed is %+v, expected an active one with ID %s", feed, unfinished.ID)
+			}
+			c.PutValue("1", "m/a")
+			requireLog(t, c.NewFeedCopy("meters", feedapi.ReadOptions{}), "m/a=1")
 		})
 	}
 }
