@@ -12,3 +12,4 @@ Only one of 2 and 4 can run. The disk returned and displaced node 4, and was dam
 **Test.** `TestMoveRefusesSuccessorOfRemainingVoter` in internal/operations/admin. The seed passes with the fix.
 
 The simulator had a gap in the same run: after an unmounted disk, it flipped bits on that machine although one of its ranges had already lost a voter. It now skips that flip (`hasVoterWithoutDisk`).
+A voter that is merely stopped does not count as lost there.

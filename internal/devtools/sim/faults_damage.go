@@ -57,18 +57,15 @@ func (c *cluster) flipBits() {
 	}
 }
 
-// hasVoterWithoutDisk reports whether a range of m's node also counts on a node that runs on no machine.
+// hasVoterWithoutDisk reports whether a range of m's node also counts on a node whose disk no machine has.
 // That may be the one which ran on m while its disk was unmounted, so damage to m would be the range's second.
 func (c *cluster) hasVoterWithoutDisk(m *machine) bool {
 	for _, other := range c.machines {
 		other.recordRoutes()
 	}
-	isGone := func(nodeID keyspace.NodeID) bool {
-		return !slices.ContainsFunc(c.machines, func(other *machine) bool { return other.getNodeID() == nodeID })
-	}
 	return slices.ContainsFunc(c.newestRoutes.List(keyspace.Span{}), func(route kv.Route) bool {
 		nodeIDs := route.Descriptor.ListNodes()
-		return slices.Contains(nodeIDs, m.getNodeID()) && slices.ContainsFunc(nodeIDs, isGone)
+		return slices.Contains(nodeIDs, m.getNodeID()) && slices.ContainsFunc(nodeIDs, c.isNodeLost)
 	})
 }
 
