@@ -65,7 +65,21 @@ Chosen:
 - **The catch-up should hurry until the returned node has its share.** See the repayment time above; not built.
 - **85% of the limit is above a healthy node's peak.** Spare files keep it at 86%, and the catch-up nearly stopped. Spares are now left out, and the wait is bounded.
 
+## Results
+
+One run each; no put failed, and no answer was wrong. `1499e0fa` returns leaders range by range, and `33a267ff` is the chosen design.
+
+| Build and machine | Load | Put p99 during the outage | After the return |
+|---|---|---|---|
+| `1499e0fa`, quiet | 60% | 45 ms, median second | Worst second 721 ms |
+| The same | 72% | 918 ms, median second | 5.5 s; worst second 7.8 s |
+| `33a267ff`, shared | 60%, 187,000 puts/s | 45 ms | 424 ms; worst second 651 ms |
+| The same | 72%, 220,000 puts/s | 1.2 s | 2.0 s |
+| `1499e0fa`, nodes of four cores on a real disk, on a host 2.6 times slower than usual | 660,000 puts/s | 383 ms | 3.1 s; not caught up after 47 s |
+
+**The target is missed**, and at 72% the outage itself is an overload. No run on nodes of several cores had a quiet host.
+
 ## What stands in the way
 
 The target is a p99 of at most 150 ms in every second from 3 s on. On one-core nodes it is missed in one to three seconds of a good run, by garbage collections; the outage has those too, and so do some runs without a fault.
-A rate that leaves the survivors no slack still gives seconds. The worker then gets only 36% to 41% of the core, and background jobs, reads and the network the rest.
+A rate that leaves the survivors no slack still gives seconds (`TestKnownIssueReturnedNodeRelievesOverloadSlowly`). The worker then gets only 36% to 41% of the core, and background jobs, reads and the network the rest.

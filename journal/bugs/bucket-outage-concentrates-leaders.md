@@ -22,3 +22,5 @@ An automatic split now needs headroom on a majority; a leader's own headroom no 
 Later single seconds still reached 86 and 138 ms, against a median of 18 and 14 ms before the outage.
 
 **Tests.** `TestLeadersStayWhileSimilarDisksFillInAnOutage` and `TestNodesThatFillTogetherKeepAndRegainTheirLeaders`.
+
+The original scenario, at 65% with `1499e0fa`, had 11 of 65 seconds above 1 s instead of 42, and no failed put after the outage, in one quiet run.

@@ -14,3 +14,5 @@
 
 **With spare files.** [Reuse](../table-file-reuse.md) keeps up to 7% of the limit on purpose. The scenario then had no node at its limit, but up to 13% of dead tables right after an eviction, against its bound of 10%.
 Above 8%, a pass therefore skips its serial second and its pauses (`TestUrgentReclaimHasNoSerialPhase`).
+
+The scenario then passed in one run each of `1499e0fa` and `33a267ff`: at most 9% in dead tables, and no node at its limit.

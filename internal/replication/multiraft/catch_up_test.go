@@ -8,6 +8,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 )
 
 func newRandomValue(size int) string {
@@ -159,4 +160,20 @@ func TestCatchUpYieldsToBusyNodesAndEnds(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Relief needs current ranges, and overloaded leaders have no CPU time to send them.
+func TestKnownIssueReturnedNodeRelievesOverloadSlowly(t *testing.T) {
+	const rangeCount = 60
+	testcheck.ExpectTriggeredFailure(t, "the returned node lacks its leaderships after 20 s", func(isOverloaded bool) (hasFailed bool) {
+		runSerialCluster(t, nodetest.Options{Settings: []string{"snapshot_rate=64KiB"}}, func(c testCluster) {
+			c.SetSetting("auto_balance", "true")
+			follower := c.restartBehind(rangeCount, 16<<10)
+			for deadline := c.Now().Add(20 * time.Second); c.Now().Before(deadline); c.Sleep(50 * time.Millisecond) {
+				c.reportQueueDelay(60*time.Millisecond, func(member *nodetest.Member) bool { return isOverloaded && member != follower })
+			}
+			hasFailed = follower.GetHost().GetNodeLoad().LeaderCount < rangeCount*3/10
+		})
+		return hasFailed
+	})
 }
