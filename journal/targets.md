@@ -7,26 +7,28 @@ Each fix has a file in [bugs/](bugs/). "Checked" means that a second model-run t
 | IDs | State |
 |---|---|
 | L38, L39†, L42 to L51, L53 to L58, L60† to L63, L66, L68 to L73, L75†, L76†, L77, L78, L81 | Fixed and checked. The check did not use the triggers of L42, L43, L47 and L58, or a wrong date for L68. |
-| L37 | Fixed and checked twice. Open: `GapOfAllReplicasEntersRebuiltTable`, a wrong answer, and the last copy of a clipped, damaged table after the upgrade. |
-| L40, L41 | Fixed and checked twice. The last repair of the pipe into `batch write` is not checked. Open: `KilledFeedReadDividesAtomicWrite`; and with `--atomic`, the pipe stops at over 64 successive changes of one group. |
-| L52†, L59† | Fixed and checked twice. A feed response of 48 MiB can still divide a write. The last repair of L59, for a client of 0.4, is not checked. |
+| L37 | Fixed and checked three times. Unverified copies now rebuild an object only on an operator's request. The third check found that disk pressure evicted them meanwhile; that repair is not checked, and `status` shows such an object only after a collection cycle. |
+| L40, L41 | Fixed and checked twice. The last two repairs of the pipe into `batch write`, one for a killed `feed read`, are not checked. Open: with `--atomic`, the pipe stops at over 64 successive changes of one group. |
+| L52†, L59† | Fixed and checked twice. Not checked: the gap at 48 MiB, and the last repair of L59, for a client of 0.4. |
 | L64, L65 | The possible parts are fixed and checked; the journal argues why the rest has no fix. |
-| L67, L82† | Fixed and checked. Open: `TableWithTombstonesIsNotRebuiltAboveImportedKey`. L67's read [makes a zone's return worse](cost-of-0.5-fixes.md#faults-at-high-load). |
+| L67, L82† | Fixed and checked, also the [shared read](eviction-checks.md), whose result may be 10 minutes old. Open: `TableWithTombstonesIsNotRebuiltAboveImportedKey`. |
 | L74 | Fixed and checked. A deletion that reached no survivor and no cycle is now undone with a warning also where 0.4 demanded a choice. |
 | L79 | The possible part is fixed and checked. Its original script cannot pass. |
 | L80 | Fixed and checked for the WAL. The fix for checkpoints is not checked. |
 | S5 to S10 | Fixed and checked |
 | M5, M6, M8 | Fixed. M5 and M6 passed three times on a quiet machine, and M8 once. M6 still has stalled seconds, and M8 does not warm scans. |
-| M1, M7 | Changed, with unit tests. M1's scenario still fails, and M7 has no script. Refusals for space do not throttle. |
-| M2 | Open, and worse than in 0.4 |
-| M3, M4 | Open; not started |
+| M1, M4 | Fixed. M1's script passed twice and M4's once, not three times in a row. After an outage that filled the disks, p99 was within twice its earlier value after 15 s, with later spikes up to 138 ms. |
+| M7 | Changed, without a shown gain. A starved node still leads all or nothing, which has no known-issue test. Its script is `bench layout --fault slow`. |
+| M2 | Fixed in part ([runs](zone-return.md)). At 60% no put fails, but the worst second has 721 ms against a target of 150. At 72% the script passes only by its relative limit, with a p99 of 2.0 to 5.5 s. One run with nodes of four cores and a real disk, on a busy host, had 3.1 s and did not catch up in 47 s. Open: `ReturnedNodeRelievesOverloadSlowly`. |
+| M3 | Fixed in part ([runs](power-loss-recovery.md)). 24 nodes stall for 11.5 s instead of 36, and the script still fails. Six nodes at 60% on a real disk stall for 4.6 s. Open: `EvidenceGrowsWithCluster`. The run on separate machines is rehearsed, and not made. |
 | H31, H35, H36†, H37 to H42, H44, H45, H47 | Fixed. H31's memory bound and H35 have no directed check. |
 | H43, H46 | Fixed in part: `ClaimOfCopyStopsMoveAfterCrash`, `IncompressibleExportKeepsMergedReplica` |
 | H6 | Refused at once; the limit stays |
-| H14, H29, H30, H32, H33, H34, B24 | Open, with known-issue tests. Those of H29, H32 and M3 show a cause, and not the memory or time itself. |
+| H29, H30, H32 to H34, B24 | Fixed; each script passed three times, and H34's once. Only H30 had a check, which found that `Close` outlasted its timeout; that is repaired. |
+| H14 | Open, with a known-issue test |
 | B23, B25† to B36, B38 to B43† | Fixed. B40 doubles the time of a snapshot under steady range deletions. |
 | B37 | Gone with the support for nodes of 0.3 |
-| The 26 earlier known issues | Not started |
+| The 26 earlier known issues | `WaitingPipelinesConsumeCPU` is fixed, and `CPULossInOverloadLosesOutcomes` down to a third of the CPU time. The others are not started. |
 | Bugs without scripts | The first `status` after a kill and four items of the status page are fixed. Open without tests: sizes after a split, the "refused" count, a bucket outage shown as `unavailable`, the probe writes of `bench meters`, the log line for another cluster, and the changelog's note for 0.1. |
 
 New leads, from reading or from one run, without tests:
@@ -36,17 +38,20 @@ New leads, from reading or from one run, without tests:
 - `status` said `ok` 3 s after `verify` had found damaged checkpoints, and shows no mismatch of hot tables. `/readyz` does not wait for their comparison after an upgrade.
 - With stalled follower disks, a logged Redis write may become visible after its 10 s. A cycle that misses a range may clear `objects_lost`.
 - The simulator excuses errors that name an object which it has ever damaged, also after its restoration.
+- If a leader stalls during an urgent eviction, its followers evict unchecked after 1 s. An upgraded leader can have an object rebuilt by a node of 0.4, from unverified copies.
+- Beside a node of 0.4, feed reads took 6 to 15 s around restarts, and one stalled for 30 s.
+- No directed test on real processes covers postponed follower work, a lost lease during a put batch, staged entries under partitions and power losses, or reused table files on XFS. The floors have no planted bug.
 
 ## Performance
 
-No target was measured again for 0.5, apart from [the cost of its fixes](cost-of-0.5-fixes.md). G6's request rate has probably risen with L67's reads.
+Only G1 was measured again for 0.5. G6 had 2.7 PUT/s and 57 background requests/s at 800,000 puts/s, in one run on tmpfs.
 
 The state of each target. A figure marked 0.3 was measured for that release or an earlier one ([performance.md](../docs/performance.md)), and not repeated since.
 The layouts are those of [benchmark.md](../docs/benchmark.md).
 
 | | Target | State |
 |---|---|---|
-| G1 | Dense: 1,334,000 puts/s at p99 ≤ 20 ms in every steady window; p99 ≤ 10 ms at 667,000 | Missed. In three alternating runs of 60 s after 70 s, 667,000 had a p99 of 22, 36 and 24 ms at 12.9 to 13.2 µs per put, against 112, 30 and 170 ms at 14.0 to 14.6 µs for 0.3 ([runs](write-path-runs.md)). The CPU gain is beyond the noise, but the latencies overlap. Steady windows had 33 to 35 ms on a quiet host, and 228 ms on a busy one. 800,000 does not hold. Most slow puts wait for syncs of the shared disk ([tail](steady-state-tail.md)), and the nodes saturate near 1,060,000 with a flat profile. TLS and link compression changed little in one young window each. Not built: apply straight from frames, commit indexes in the stream, puts without a call each. gRPC and RESP are not compared with 0.3. A busy `Writer` at light load has a p50 of 6.9 ms instead of 2.5. |
+| G1 | Dense: 1,334,000 puts/s at p99 ≤ 20 ms in every steady window; p99 ≤ 10 ms at 667,000 | Missed, as is the step of 1,100,000. With the bucket off the nodes' disk, three windows of 15 s at 950,000 had a p99 of 27, 15 and 17 ms, against 86, 36 and 2,212 for 0.4. 800,000 had 8 to 34 ms. CPU per put at equal rates is unchanged ([runs, and what stands in the way](main-job-0.5.md)). Steady windows were not measured. |
 | G2 | Sparse: 667,000 puts/s | Missed: 667,000 had a p99 of 14 ms in a young window of 15 s, but 111 ms in a longer run. |
 | G3 | At 333,000 puts/s: put p50 3 ms, hot get p99 10 ms | Met in one young run: 2.3 and 3.7 ms. Not measured aged. |
 | G4 | One node fails: stalls of 500 ms (kill) or 1 s; p99 ≤ 20 ms within 3 s and during catch-up | Met for a kill and a pause in one young run, with stalls of 242 and 536 ms. Missed for a partition, whose catch-up had a p99 of 26 ms. |
@@ -83,7 +88,7 @@ The layouts are those of [benchmark.md](../docs/benchmark.md).
 | No known loss | See [the bugs](#bugs-of-release-04), and the [limits](../docs/guarantees.md#limits-of-the-fault-model). The [final check](final-check.md) of 0.4 lists six promises that have become weaker, none at a risk to data. |
 | 30,000 fresh simulator seeds | Not reached: about 23,000 ran, 4,000 of them on the final code and the others on commits shortly before it. Seven failed: four product bugs and two wrong checks are fixed, and the copy's claim below is a refusal by design. All 67 planted bugs were found, also on earlier commits. |
 | Rolling upgrade: no error, no stall over 1 s | Met with the real 0.4 on 3 nodes: the longest call took 63 ms in one run. 30 nodes were not repeated. The Kubernetes steps have not been run. |
-| Overload at three times the peak: no election, no unknown outcome, 80% of the peak | Met in 40 of 40 simulated schedules for the Go client. RESP and unary gRPC still have unknown outcomes. |
+| Overload at three times the peak: no election, no unknown outcome, 80% of the peak | Met in 40 of 40 simulated schedules for the Go client. RESP had no unknown outcome in one run with 3,000 connections; unary gRPC was not measured again. |
 | Legal input stays within `--memory-limit` | Missed at 128 MiB, for values of 4 MiB and for 1,000 busy Redis connections. Caches follow a lowered cgroup limit only after a restart. |
 | A slow request is logged with its phases | Built. |
 | S3 behaviours | Built against `s3sim`. The error codes of KMS and directory buckets are not confirmed from Amazon's documentation, and unsorted listings are untested. |

@@ -1,0 +1,74 @@
+# Where the main job's time goes in release 0.5
+
+The aim was 1,100,000 puts/s at a p99 of 20 ms on 12 cores. **It is missed.** 950,000 now has a p99 of 15 to 27 ms, against 36 to 2,212 ms for 0.4. 1,100,000 overloads both.
+**CPU per put at equal rates has not fallen.** The changes saved about 1 µs, and the [extra processors](extra-processors.md) spend that on a shorter tail.
+
+## Runs
+
+`bench layout dense --rate 800000 --duration 15s --age 36000000 --then-rates 950000,1100000,1100000`, with `gc_interval=1m`, `gc_grace=10s` and `recovery_points=1`, on a quiet 32-core AMD EPYC machine.
+The nodes were on its one disk, and the bucket on tmpfs. That placement is a change of method, and no gain: 0.4 got it through a `--node-program` that moved the files of `s3sim`. Each build used its own load generator, and 0.5's is a little cheaper.
+`8c686dcd` and `6433524c` alternated three times. No run had an error or a wrong answer. The first pair had a profiler in its fourth window.
+
+| Age, million puts | Offered | 0.4: put p99, ms | 0.5 | 0.4: µs per put | 0.5 | 0.4: acknowledged, thousands | 0.5 |
+|---|---|---|---|---|---|---|---|
+| 0 | 800,000 | 20, 15, 16 | 25, 52, 36 | 10.9, 10.9, 10.8 | 10.1, 10.3, 10.0 | All | All |
+| 12 | 800,000 | 10, 9, 10 | 8, 12, 8 | 11.7, 11.6, 11.7 | 11.8, 11.1, 11.6 | All | All |
+| 24 | 800,000 | 41, 43, 70 | 30, 18, 8 | 11.3, 11.1, 11.8 | 11.5, 10.8, 12.0 | All | All |
+| 36 | 800,000 | 171, 87, 33 | 26, 34, 18 | 11.4, 11.4, 11.9 | 12.4, 11.6, 11.5 | All | All |
+| 48 | 950,000 | 86, 36, 2,212 | 27, 15, 17 | 10.7, 10.5, 10.8 | 10.5, 10.9, 10.7 | 951, 950, 836 | All |
+| 62 | 1,100,000 | 3,703, 3,211, 4,915 | 481, 2,146, 3,080 | 10.4, 10.2, 10.2 | 9.8, 10.0, 10.2 | 967, 876, 990 | 1,100, 1,014, 971 |
+| 79 | 1,100,000 | 6,029, 1,065, 2,671 | 770, 146, 1,786 | 11.3, 10.5, 10.7 | 10.4, 10.4, 10.1 | 951, 1,053, 958 | 1,058, 1,095, 1,003 |
+
+Windows of 15 s are too short to count as steady. The first one is worse in 0.5: its discards took 760 to 1,630 ms a second, against about 100. The likely cause is the removal of the preload's spare files.
+The bucket on the nodes' disk was not measured again.
+
+## Time
+
+The limit is about 2 µs of CPU per put, summed from the measured costs of its cache misses, copies, compression and system calls. That is 6,000,000 puts/s; a realistic floor is 5.5 µs. The least latency is one sync and one round trip, about 1 ms.
+
+| 0.5, in the runs above | Put p50, ms | Nodes' cores: user, kernel, waiting for the disk, idle | The three nodes' cores | Disk, MB/s | Discards, ms/s |
+|---|---|---|---|---|---|
+| 800,000, age 36 | 3.4 to 4.5 | 60%, 19%, 2%, 19% | 2.8 to 3.1 | 434 to 459 | 9 to 10 |
+| 950,000 | 3.4 to 4.0 | 67%, 17%, 2%, 14% | 3.1 to 3.3 | 521 to 534 | 27 to 51 |
+| 1,100,000 | 6 to 774 | 73%, 14%, 5%, 8% | 3.0 to 3.6 | 472 to 612 | 68 to 1,368 |
+
+The nodes are within 0.2 cores of each other, so none is the last. Microseconds per put by the stacks of 12 s of `perf record`, on tmpfs, one run each:
+
+| Part | Before, at 950,000 | `2cef768c`, at 950,000 | `369abb8d`, at 1,100,000 |
+|---|---|---|---|
+| Proposing | 1.06 | 1.12 | 1.14 |
+| Following, and acknowledgements | 1.77 | 1.52 | 1.50 |
+| Applying | 1.06 | 0.66 | 0.74 |
+| The rest of the workers | 0.70 | 0.63 | 0.50 |
+| WAL, peer links and Go's scheduler | 1.07 | 1.29 | 0.73 |
+| Client links | 0.92 | 0.81 | 0.60 |
+| Flushes | 1.67 | 1.41 | 1.40 |
+| Uploads, compaction and eviction | 0.96 | 1.06 | 1.20 |
+| Reads and bucket requests | 1.13 | 1.13 | 1.06 |
+| Scans of replicas, garbage collection, other | 0.37 | 0.38 | 0.42 |
+| **Total** | **10.72** | **10.02** | **9.30** |
+
+The first run was on a busy host, and had a backlog. The last precedes the extra processors; its four windows after the first had a p99 of 26, 260, 19 and 25 ms, the second with the profiler.
+One run of `2cef768c` on the disk acknowledged 1,100,000 at 9.2 µs and a p99 of 107 ms, which is better than the final runs. It had 4,800 tiered meters instead of 24,000, so fewer bucket reads; whether the extra processors cost throughput on a disk is not known.
+
+## Each change by itself
+
+Most figures are single runs; the entries have the methods.
+
+| Change | Gain |
+|---|---|
+| [Entries staged in the memtable](staged-entries.md), in place of applying from pinned frames | About 0.5 µs, and a third of a garbage collection's work |
+| [Puts without a call each](put-batches.md) | About 0.25 µs in its own functions; lost in the noise of the total |
+| [Cheaper flushes](flush-cpu.md) | About 0.25 µs, for 0.4% to 0.9% more table bytes |
+| [One read for all evictions](eviction-checks.md) and [other background work](background-cpu.md) | About 0.4 µs |
+| [Reused table files](table-file-reuse.md) | Discards fall from 79 to 530 ms/s to 3 to 64 at 950,000; no gain in p99 is established |
+| [Postponed work during a garbage collection](collection-backlog.md) | Median time over 20 ms per collection from 26 to 4 ms |
+| [Two extra processors](extra-processors.md) | Puts over 20 ms from 11.7% to 2.3% on tmpfs, for 0.9 µs more |
+| [Paced rounds](paced-rounds.md), in place of one loop per core | None; removed. The loop was not built, since all costs per round are about 0.7 µs |
+| A new compiler profile | Not measured by itself |
+
+## What stands in the way
+
+1. **CPU.** At 1,100,000 the cores are 5% to 13% idle, and the profile is flat: no part has a sixth. An entry still touches about 100 cache lines. Dense positions, batched gets and dirty lists were not built.
+2. **Discards come back in an overload.** The two windows of 0.5 with the worst p99 had 767 and 1,368 ms of them a second, and 10% of the cores waited for the disk. Dead tables above 8% of the limit are freed without pauses, so an overload may feed itself. Cause and effect were not separated.
+3. **Garbage collections.** A node makes 40 MB/s of garbage from many small sources, and a cycle marks for about 200 ms, which a node above 80% cannot absorb.
