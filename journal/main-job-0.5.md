@@ -67,6 +67,23 @@ Most figures are single runs; the entries have the methods.
 | [Paced rounds](paced-rounds.md), in place of one loop per core | None; removed. The loop was not built, since all costs per round are about 0.7 µs |
 | A new compiler profile | Not measured by itself |
 
+## Other traffic
+
+One run each of `8c686dcd` and `364f55d9`, with everything on the disk. The host was busy for 0.5's shapes and 0.4's atomic reports and feed, so **these runs do not show that 0.5 is no slower**.
+
+| | 0.4 | 0.5 |
+|---|---|---|
+| `bench shapes --duration 2s`, calls/s: `uniform`, `sequential`, `incompressible` | 496,213; 1,320; 415,596 | 505,434; 1,330; 396,948 |
+| `connections`, `one-range`, `hot-key`, `time-first` | 163,987; 357,864; 418,222; 392,335 | 140,793; 345,076; 390,817; 323,214 |
+| `small-values`, `large-values`, `read-mostly`, `long-scans` | 652,147; 540; 878,829; 98 | 529,527; 391; 451,802; 70 |
+| `bursts`, p99 in ms | 185 | 227 |
+| A lone put through Go, gRPC and RESP, µs | 895; 1,281; 1,042 | 845; 1,134; 877 |
+| The same with 64 callers, µs per put | 25; 45; 35 | 24; 45; 37 |
+| Atomic reports at 600,000 puts/s: µs per put, p99 in ms | 18.1; 3,949 | 18.9; 2,040 |
+| A followed feed at 667,000: acknowledged, µs per put, lag p99 in ms | 628,112; 14.6; 651 | 662,284; 12.5; 228 |
+
+`b9811b8` ran once, at 150,000 puts/s for 8 s, with a p99 of 89 ms.
+
 ## What stands in the way
 
 1. **CPU.** At 1,100,000 the cores are 5% to 13% idle, and the profile is flat: no part has a sixth. An entry still touches about 100 cache lines. Dense positions, batched gets and dirty lists were not built.
