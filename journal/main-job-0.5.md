@@ -82,6 +82,21 @@ One run each of `8c686dcd` and `364f55d9`, with everything on the disk. The host
 | Atomic reports at 600,000 puts/s: µs per put, p99 in ms | 18.1; 3,949 | 18.9; 2,040 |
 | A followed feed at 667,000: acknowledged, µs per put, lag p99 in ms | 628,112; 14.6; 651 | 662,284; 12.5; 228 |
 
+Three further alternating pairs of the shapes show **two regressions that are not fixed**. The host's wait was 17, 0.4 and 5 s for 0.5, and under 2 s for 0.4.
+
+| Shape | 0.4 | 0.5 |
+|---|---|---|
+| `connections`, p99 in ms | 42, 49, 42 | **111, 84, 76** |
+| `bursts`, p99 in ms | 220, 170, 195 | **246, 258, 239** |
+| `small-values`, thousands of calls/s | 674, 651, 639 | 490, 625, 547 |
+| `read-mostly` | 790, 963, 921 | 557, 962, 737 |
+| `uniform` | 477, 557, 522 | 519, 486, 513 |
+
+The last three follow the host's wait; the quiet pair is within 13%. The causes were not sought. The extra processors and the client's new throttle are the first suspects.
+
+With `--workers=4`, one run of the main job had a p99 of 42, 11, 11 and 156 ms at 950,000, and then **14** and 2,114 ms at 1,100,000, with 35 and 1,039 ms/s of discards.
+One without the extra processors had 64 ms to 8.3 s at 950,000, with up to 26% of the cores waiting for the disk.
+
 `b9811b8` ran once, at 150,000 puts/s for 8 s, with a p99 of 89 ms.
 
 ## What stands in the way

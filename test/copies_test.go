@@ -5,14 +5,16 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/curlew-grid/tierkv/internal/cluster/ownership"
 	"github.com/curlew-grid/tierkv/internal/devtools/devcluster"
-	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 )
 
 // copyNodes copies the directories of stopped nodes. It returns the arguments that start the copies as one cluster.
@@ -70,19 +72,30 @@ func (c *testCluster) deleteKeysInCopies(commands [][]string) {
 }
 
 // startCopies returns a function that waits until every copy has stopped with expectedText in its explanation.
-func startCopies(t *testing.T, commands [][]string, expectedText string) (waitForExits func()) {
+// isEquivalent, unless it is nil, may accept another explanation.
+func startCopies(t *testing.T, commands [][]string, expectedText string, isEquivalent func(explanation string) bool) (waitForExits func()) {
 	var group sync.WaitGroup
 	for _, arguments := range commands {
 		group.Go(func() {
 			result := runProgram(t, nil, arguments...)
 			_, explanation, _ := strings.Cut(result.errorOutput, ownership.ErrCopy.Error())
-			if result.exitCode <= 0 || !strings.Contains(explanation, expectedText) {
+			if result.exitCode <= 0 || !strings.Contains(explanation, expectedText) && (isEquivalent == nil || !isEquivalent(explanation)) {
 				t.Errorf("a copy ended with code %d and %q, expected %q", result.exitCode, result.errorOutput, expectedText)
 			}
 		})
 	}
 	t.Cleanup(group.Wait)
 	return group.Wait
+}
+
+var claimPattern, announcementPattern = regexp.MustCompile(`/claim-\d+-\d+-(\d+)`), regexp.MustCompile(`/takeover-(\d+)`)
+
+// findTokenSequence returns the number in the first group of pattern, or 0 if text has no match.
+func findTokenSequence(pattern *regexp.Regexp, text string) (sequence uint64) {
+	if match := pattern.FindStringSubmatch(text); match != nil {
+		sequence, _ = strconv.ParseUint(match[1], 10, 64)
+	}
+	return sequence
 }
 
 func TestCopiesOfClusterStopAndLeaveOriginalIntact(t *testing.T) {
@@ -97,7 +110,11 @@ func TestCopiesOfClusterStopAndLeaveOriginalIntact(t *testing.T) {
 	earlyCopies := c.copyDirectories(divergentCopies)
 
 	// These start while no original answers, so only the token in the bucket exposes them.
-	waitForEarlyCopies := startCopies(t, earlyCopies, "/owner")
+	// Once the originals have replaced the announced token, they store claims on the new one, which a copy may read first.
+	var announcedSequence atomic.Uint64
+	waitForEarlyCopies := startCopies(t, earlyCopies, "/owner", func(explanation string) bool {
+		return announcedSequence.Load() > 0 && findTokenSequence(claimPattern, explanation) > announcedSequence.Load()
+	})
 	for _, arguments := range earlyCopies {
 		address := getFlagValue(arguments, "--address")
 		waitUntil(t, func() error {
@@ -120,16 +137,35 @@ func TestCopiesOfClusterStopAndLeaveOriginalIntact(t *testing.T) {
 	// After the announcement, the originals store no claims, which would stop the copies before the token does.
 	waitUntil(t, func() error {
 		objects, _, err := c.openBucket().List("", "", getDeadline())
-		if err == nil && !slices.ContainsFunc(objects, func(object objstore.ObjectInfo) bool { return strings.Contains(object.Name, "/takeover-") }) {
+		for _, object := range objects {
+			announcedSequence.Store(max(announcedSequence.Load(), findTokenSequence(announcementPattern, object.Name)))
+		}
+		if err == nil && announcedSequence.Load() == 0 {
 			err = errors.New("the copies have not announced their takeover")
 		}
 		return err
 	})
+	listEarlierClaims := func() (names []string) {
+		objects, _, err := c.openBucket().List("nodes/", "", getDeadline())
+		requireNoError(t, err)
+		for _, object := range objects {
+			if sequence := findTokenSequence(claimPattern, object.Name); sequence > 0 && sequence <= announcedSequence.Load() {
+				names = append(names, object.Name)
+			}
+		}
+		return names
+	}
+	earlierClaims := listEarlierClaims()
 	c.restartNodes(c.Nodes...)
 	model.putKeys(2, "after the copy")
+	for _, name := range listEarlierClaims() {
+		if !slices.Contains(earlierClaims, name) {
+			t.Errorf("the originals have stored %q after the takeover of token %d was announced", name, announcedSequence.Load())
+		}
+	}
 	// This one advertises its original's address, so only its directory differs.
 	nearCopies[0] = append(nearCopies[0], "--address", c.Nodes[0].Address, "--listen-address", reserveAddress(t))
-	startCopies(t, nearCopies, "is running at")()
+	startCopies(t, nearCopies, "is running at", nil)()
 	waitForEarlyCopies()
 
 	c.killNodes(c.Nodes...)
