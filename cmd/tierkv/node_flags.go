@@ -78,7 +78,7 @@ func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.node.Zone, "zone", "", "`name` of the failure domain; a range's replicas go to distinct zones")
 	flags.StringVar(&o.memoryLimit, "memory-limit", settings.FormatSize(node.DefaultMemoryLimit),
 		"`size` of the process's memory; lowered to 90% of the machine's or the cgroup's")
-	flags.StringVar(&o.diskLimit, "disk-limit", "", "`size` of the data directory (default: the cluster setting disk_limit)")
+	flags.StringVar(&o.diskLimit, "disk-limit", "", "`size` of the data directory, which also sets the backlog limit at which writes are refused (default: the cluster setting disk_limit)")
 	flags.IntVar(&o.node.WorkerCount, "workers", 0, "`count` of Raft workers (default: derived from the usable cores)")
 	flags.Duration("batch-interval", 0, "ignored, since batching follows the load")
 	flags.StringVar(&o.s3.Bucket, "s3-bucket", "", "`name` of the cluster's bucket (required)")

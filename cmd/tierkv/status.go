@@ -176,8 +176,8 @@ func describeBacklog(status *admin.Status) string {
 	case refusal.NodeID == 0:
 		return "no refusal of writes is expected"
 	case refusal.Remaining == 0:
-		return fmt.Sprintf("node %d is at its disk limit and refuses writes", refusal.NodeID)
+		return fmt.Sprintf("node %d is at its disk limit and refuses writes; %s", refusal.NodeID, status.DescribeBacklogLimit(refusal.NodeID))
 	default:
-		return fmt.Sprintf("if it keeps growing at this rate, node %d refuses writes in %s", refusal.NodeID, refusal.Remaining)
+		return fmt.Sprintf("if it keeps growing at this rate, node %d refuses writes in %s; %s", refusal.NodeID, refusal.Remaining, status.DescribeBacklogLimit(refusal.NodeID))
 	}
 }

@@ -1,21 +1,26 @@
-# In a bucket outage, writes stop below the disk limit (open)
+# In a bucket outage, writes stopped below the stated limit
 
 **Found by** a model-run comparison of the documents.
 
-**How it shows.** The README promises writes until the nodes reach `disk_limit`. They stop once the backlog, the checkpoints, the ballast and both caches, counted as full, take 76% of it.
-With empty caches, a model-run check saw writes stop with the files at about 65% of the limit.
+**How it showed.** The README promised writes until the disks fill, the guarantees until `disk_limit`, and the setting named no other limit. They stop with the files at about 70% of it.
+The manual's 76% left out the ballast and the checkpoints. `status` had a backlog limit in its table, but its messages named only the disk limit, and that figure was up to 2% too high, or 2.7 times under a quota.
 
-**Cause.** The rest is for the WAL, for the table and the moved record that each admitted write can still become, and for the entries that end the outage.
+**Cause.** One name stood for two limits: the bound on a node's files (I12), and the point of refusal (P5).
 
-**Tried.** With the retained and peak levels at 100%, the files exceeded the limit in two of six simulated tests of it. With 84% and 92% those six passed, but that only moves the threshold,
-and leaves no reserve above a snapshot (the peak level plus 8%). Neither was kept.
+**Why they cannot be one.** Suppose that a node accepts writes until its files take exactly the bound. Their space is freed only after an upload has committed, which needs new entries in the WAL of a majority. The node must then exceed the bound, or never resume.
 
-**Why some reserve is necessary.** Suppose that a node accepts writes until its backlog and logs take exactly the limit. Their space is freed only after an upload has committed, which needs new entries in the WAL of a majority.
-The node must then either exceed its limit (I12), or never resume (P5).
+| Option | Verdict |
+|---|---|
+| Refuse at `disk_limit`, and put the reserve above it | No. Users of 0.4 size volumes by `disk_limit`, and their files would exceed it by a third or more. |
+| Raise the levels | At 100%, the files exceeded the limit in two of six simulated tests. 84% and 92% passed those, but only move the threshold, and leave no reserve above a snapshot. |
+| Give the caches' share to the backlog | No. Cold reads in an outage depend on exactly those caches. |
+| Allocate the reserve as a file, so that `du` reaches the limit | No. It would not admit one more write. |
+| **State the point of refusal as a limit of its own, and make it exact** | Chosen |
 
-**What that does not show.** It does not show that the reserve must be 24%, nor that the files cannot reach the limit: dropping the caches and shrinking the ballast free space without an upload, so they could be that reserve.
-A fix that comes much closer to the limit is therefore not ruled out. The bug is open because the attempts above failed.
+**Fix.** The **backlog limit** is the one limit of P5 in the setting's description, the flag, `status`, the README and the manual, which has its formula. The reported figure now subtracts what tables and memtables take beyond their data, and falls to the backlog while the file system refuses writes.
 
-**What could still be gained.** The caches could give their share, up to 30% of the limit, to the backlog. Cold reads in an outage depend on exactly those caches.
+**What has not changed.** The levels, and so the number of writes that a disk takes. The reserve is still a share of the limit, although a large disk could do with less.
 
-**Test.** `TestKnownIssueWritesStopBelowDiskLimit` in internal/server/node.
+**Cost.** The reported limit varies with the memtables' overhead.
+
+**Tests.** `TestWritesStopAtBacklogLimitOfStatus` fails in all three cases without the fix. With `TestBacklogLimitFollowsFormulaOfManual` it replaces the known-issue test, which expected files of 95% of `disk_limit` at the refusal. Both fail if the files exceed `disk_limit`.

@@ -18,7 +18,8 @@ var definitions = []definition{
 	{"replicas", newChoiceField(func(s *Settings) *int { return &s.Replicas }, 1, 3, 5),
 		"Voting replicas per range: 3 or 5. 1 tolerates no failure and is for development only."},
 	{"disk_limit", newOptionalSizeField(func(s *Settings) *int64 { return &s.DiskLimit }, MinDiskLimit),
-		"Bytes that a node may allocate in its data directory, at least 256MiB. 0 derives the limit from the disk size."},
+		"Bytes that a node may allocate in its data directory, at least 256MiB. 0 derives it from the disk size. " +
+			"Writes are refused at the backlog limit: 76% of it, less the cache sizes and overhead."},
 	{"block_cache_size", newSizeField(func(s *Settings) *int64 { return &s.BlockCacheSize }, 0),
 		"Size of each node's on-disk cache of cold blocks."},
 	{"metadata_cache_size", newSizeField(func(s *Settings) *int64 { return &s.MetadataCacheSize }, 0),

@@ -3,6 +3,8 @@ package admin
 import (
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 )
 
@@ -82,4 +84,9 @@ func (s *Status) EstimateRefusal() (shortest RefusalEstimate) {
 		return RefusalEstimate{IsUnknown: true}
 	}
 	return shortest
+}
+
+// DescribeBacklogLimit names the backlog at which a node in s refuses writes.
+func (s *Status) DescribeBacklogLimit(nodeID keyspace.NodeID) string {
+	return "its backlog limit is " + humanize.IBytes(uint64(s.findNode(nodeID).Load.BacklogLimit))
 }

@@ -149,7 +149,7 @@ func (s *Status) checkStorage(problems *problemList) {
 	}
 	refusal := s.EstimateRefusal()
 	if fullNodes := s.selectNodes(func(node *NodeInfo) bool { return node.Load.IsAtDiskLimit }); len(fullNodes) > 0 {
-		problems.addProblem("disk_limit", SeverityCritical, "Disk limit reached on "+formatIDs("node", fullNodes)+": a range refuses writes once a majority is full.", spaceAction)
+		problems.addProblem("disk_limit", SeverityCritical, "Disk limit reached on "+formatIDs("node", fullNodes)+": writes stop once a majority is at its backlog limit.", spaceAction)
 	} else if refusal.NodeID != 0 && refusal.Remaining < backlogWarningTime && s.findNode(refusal.NodeID).Load.GetBacklogShare() > backlogWarningShare {
 		problems.addProblem("backlog_growing", SeverityWarning, fmt.Sprintf("At the current growth of its upload backlog, node %d refuses writes in %s.", refusal.NodeID, refusal.Remaining), spaceAction)
 	}

@@ -141,7 +141,7 @@ type NodeLoad struct {
 	LeaderCount  int   `cbor:"2,keyasint"`
 	DiskLimit    int64 `cbor:"3,keyasint"`
 	DiskBytes    int64 `cbor:"4,keyasint"`
-	// BacklogBytes is the local data that is not uploaded yet. Writes are refused when it nears BacklogLimit.
+	// BacklogBytes is the local data that is not uploaded yet. Writes are refused when it reaches BacklogLimit.
 	BacklogBytes  int64 `cbor:"5,keyasint"`
 	BacklogLimit  int64 `cbor:"6,keyasint"`
 	IsAtDiskLimit bool  `cbor:"7,keyasint"`

@@ -27,8 +27,8 @@ type Budget struct {
 	shortageDuration time.Duration
 
 	// These are the fields of Usage.
-	limit, capacity, backlogBytes, evictableBytes              atomic.Int64
-	admittedBytes, unappliedBytes, reservedBytes, refusedBytes atomic.Int64
+	limit, capacity, backlogBytes, evictableBytes, overheadBytes atomic.Int64
+	admittedBytes, unappliedBytes, reservedBytes, refusedBytes   atomic.Int64
 	// These are from the last MeasureUsage, which is too slow for each write.
 	fileBytes                     atomic.Int64
 	state                         atomic.Uint32
@@ -56,12 +56,14 @@ func (b *Budget) GetLimit() int64 { return b.limit.Load() }
 func (b *Budget) SetTierUsage(backlogBytes, evictableBytes int64) {
 	b.backlogBytes.Store(backlogBytes)
 	b.evictableBytes.Store(evictableBytes)
+	files := b.measureFiles()
+	b.overheadBytes.Store(max(files.TableBytes+files.MemtableBytes-backlogBytes-evictableBytes, 0))
 }
 
 // MeasureUsage returns the current usage, and makes admission and GetState follow it.
 func (b *Budget) MeasureUsage() Usage {
 	usage := Usage{
-		Limit: b.GetLimit(), BacklogBytes: b.backlogBytes.Load(), EvictableBytes: b.evictableBytes.Load(),
+		Limit: b.GetLimit(), BacklogBytes: b.backlogBytes.Load(), EvictableBytes: b.evictableBytes.Load(), OverheadBytes: b.overheadBytes.Load(),
 		AdmittedBytes: b.admittedBytes.Load(), UnappliedBytes: b.unappliedBytes.Load(),
 		ReservedBytes: b.reservedBytes.Load(), Capacity: b.capacity.Load(), Files: b.measureFiles(),
 	}

@@ -66,6 +66,8 @@ type Usage struct {
 	Capacity int64
 	// BacklogBytes is not uploaded, and EvictableBytes is.
 	BacklogBytes, EvictableBytes int64
+	// OverheadBytes is what the tables and memtables took beyond those two when they were measured, such as deleted data.
+	OverheadBytes int64
 	// AdmittedBytes is the entries between admission and the WAL, and UnappliedBytes those between the WAL and apply.
 	AdmittedBytes, UnappliedBytes int64
 	// ReservedBytes is promised to snapshots and compactions in progress.
@@ -120,9 +122,19 @@ func (u *Usage) getLastingBytes() int64 {
 	return u.getPeakBytes() - u.GetFreeableWALBytes() - u.ReservedBytes - u.ReleasedBytes
 }
 
-// GetBacklogLimit returns the backlog at which writes are refused.
-func (u *Usage) GetBacklogLimit() int64 {
+// getTableLimit returns the retained bytes that are left for tables and memtables.
+func (u *Usage) getTableLimit() int64 {
 	return max(u.getShare(retainedLevel)-u.FixedBytes-max(u.CacheBytes, u.CacheLimit), 0)
+}
+
+// GetBacklogLimit returns the backlog at which writes are refused. It is the limit that P5 states.
+func (u *Usage) GetBacklogLimit() int64 {
+	limit := max(u.getTableLimit()-u.OverheadBytes, 0)
+	if u.GetState() == OutOfSpace {
+		// A quota, or a lack of inodes, does not lower Limit.
+		return min(limit, u.BacklogBytes)
+	}
+	return limit
 }
 
 // GetState returns what the node tells the leaders of its ranges.
@@ -138,7 +150,7 @@ func (u *Usage) GetState() State {
 	case retainedBytes >= u.getShare(retainedLevel) || unfreeableBytes >= u.getShare(peakLevel):
 		state = AtLimit
 	// Every replica holds the backlog, so a larger one would displace the uploaded tables that leaders read.
-	case u.BacklogBytes >= min(u.Limit/4, max(u.GetBacklogLimit()-uploadSlackBytes, u.Limit/8)):
+	case u.BacklogBytes >= min(u.Limit/4, max(u.getTableLimit()-uploadSlackBytes, u.Limit/8)):
 		state = Pressure
 	}
 	return max(state, u.Shortage)
