@@ -345,6 +345,7 @@ func (w *Writer) Close() error {
 	w.mutex.Lock()
 	w.isClosed = true
 	w.renewal.StopRenewals(time.Now())
+	w.wakeCallers()
 	w.mutex.Unlock()
 	return w.Flush(context.Background())
 }

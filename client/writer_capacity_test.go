@@ -2,10 +2,12 @@ package client
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 
 	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
 
 func TestSmallWritesLeaveCapacityToWaitingLargeWrite(t *testing.T) {
@@ -28,6 +30,26 @@ func TestSmallWritesLeaveCapacityToWaitingLargeWrite(t *testing.T) {
 		}
 		if cancelLarge(); <-large == nil || <-small != nil {
 			t.Error("expected the cancelled write to fail, and the small one to continue")
+		}
+	})
+}
+
+// The caller waits for no result, but for an older caller that has been woken and has not run yet.
+func TestCloseEndsWaitForCapacity(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
+		w := &Writer{options: WriterOptions{MaxPending: 1, MaxPendingBytes: 1000}, renewal: new(router.DeadlineRenewal)}
+		w.waitingSizes.PushBack(1)
+		result := make(chan error, 1)
+		go func() { result <- w.Put(t.Context(), []byte("key"), nil, 0) }()
+		synctest.Wait()
+		if err := w.Close(); err != nil {
+			t.Fatal(err)
+		}
+		if synctest.Wait(); len(result) == 0 {
+			t.Fatal("Put still waits for capacity after Close")
+		}
+		if err := <-result; !errors.Is(err, ErrUnavailable) {
+			t.Errorf("Put returned %v, expected ErrUnavailable", err)
 		}
 	})
 }
