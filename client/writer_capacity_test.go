@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"hash/maphash"
 	"testing"
 	"testing/synctest"
 
@@ -37,7 +38,7 @@ func TestSmallWritesLeaveCapacityToWaitingLargeWrite(t *testing.T) {
 // The caller waits for no result, but for an older caller that has been woken and has not run yet.
 func TestCloseEndsWaitForCapacity(t *testing.T) {
 	testcheck.RunInBubble(t, func(t *testing.T) {
-		w := &Writer{options: WriterOptions{MaxPending: 1, MaxPendingBytes: 1000}, renewal: new(router.DeadlineRenewal)}
+		w := &Writer{options: WriterOptions{MaxPending: 1, MaxPendingBytes: 1000}, keySeed: maphash.MakeSeed(), renewal: new(router.DeadlineRenewal)}
 		w.waitingSizes.PushBack(1)
 		result := make(chan error, 1)
 		go func() { result <- w.Put(t.Context(), []byte("key"), nil, 0) }()
