@@ -10,8 +10,8 @@ Found by a model-run check of the fix for [short pipelines](stop-cuts-short-pipe
 
 **Rejected.** Checking the socket for unread input misses a client that is between two sends. Waiting after the replies starts the client's next pipelines, until the grace ends within one.
 
-**Still open.** A pipeline is cut if it needs more than 3 s, or pauses for 250 ms. That breaks both the promise that a stop answers what it has read and that of a rolling restart without errors.
-No bounded stop keeps both for every length, and a node cannot know how long the rest will take. Errors for the rest would turn a safe resend into a failure (`TestKnownIssueStopCutsLongPipeline`).
+**[Left open then](stop-cuts-long-pipeline.md).** A pipeline is cut if it needs more than 3 s, or pauses for 250 ms. That breaks both the promise that a stop answers what it has read and that of a rolling restart without errors.
+No bounded stop keeps both for every length, and a node cannot know how long the rest will take. Errors for the rest would turn a safe resend into a failure.
 
 **Cost.** A stop with RESP connections, and their last replies, take 250 ms longer.
 

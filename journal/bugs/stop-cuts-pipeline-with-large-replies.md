@@ -6,7 +6,7 @@ Found by a model-run check of the fix for [short pipelines](stop-cuts-short-pipe
 
 **Cause.** A stopping node [discarded input](stop-during-large-pipeline.md) as soon as a write blocked, even within its 3 s of grace.
 
-**Fix.** The backlog is filled until the grace is over. All 2,000 are answered. Longer pipelines are still cut (`TestKnownIssueStopCutsLongPipeline`).
+**Fix.** The backlog is filled until the grace is over. All 2,000 are answered. Longer pipelines were [still cut](stop-cuts-long-pipeline.md).
 
 **Cost.** A pipeline above the backlog budget blocks until the end of the grace before it is cut.
 

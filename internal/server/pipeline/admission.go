@@ -97,11 +97,8 @@ func runWriteInParts(ctx context.Context, options Options, request kv.Request, k
 		partKeyCount = writePartKeyCount
 	}
 	for part := range slices.Chunk(keys, partKeyCount) {
-		previousCount := len(results)
 		if !RunCommand(ctx, partOptions, request, part, false) {
 			addResult(NoMemoryResponse)
-		} else if len(results) == previousCount {
-			addResult(StoppingResponse)
 		}
 		if options.Reservation.Release(); hasFailure {
 			break

@@ -45,8 +45,6 @@ func (p *Pipeline) admitWrite(s *Step) bool {
 	}
 	p.hasHeldWrite = true
 	heap.Push(&p.heldWrites, heap.Pop(&p.ready))
-	// A stop must not cut the pipeline before a write that only waits for its earlier commands.
-	p.startedCount = max(p.startedCount, s.command.index+1)
 	return false
 }
 
@@ -114,13 +112,15 @@ func (c *command) estimateReplySize() (size int, isKnown bool) {
 	return size, isKnown
 }
 
-// releaseOutput precedes the delivery of c. It shortens a reply that would take the space of a later write that has started.
+// releaseOutput precedes the delivery of c. It shortens a reply that would take the space of a later write that has started,
+// and one without space after the stop deadline, so that a slow caller still gets the replies behind it.
 func (p *Pipeline) releaseOutput(c *command) {
 	if p.options.Output == nil {
 		return
 	}
 	p.admittedCount, p.admittedSize = max(p.admittedCount, c.index+1), p.admittedSize-c.admittedSize
-	if c.index >= p.lastWriteIndex {
+	isPastStopDeadline := c.keepsValues && p.options.isPastStopDeadline()
+	if c.index >= p.lastWriteIndex && !isPastStopDeadline {
 		return
 	}
 	size, _ := c.estimateReplySize()

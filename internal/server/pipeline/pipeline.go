@@ -114,6 +114,8 @@ type command struct {
 	index       int
 	steps       []*Step
 	keepsValues bool
+	// hasStarted is set once a step has been submitted.
+	hasStarted  bool
 	reservation *responsebudget.Reservation
 	// readFailure, if set, is the response of the reads that have not started.
 	readFailure *kv.Response
@@ -146,6 +148,7 @@ type Pipeline struct {
 	timer     *time.Timer
 	// addedReadCount excludes the gets that follow a get of their key.
 	addedReadCount int
+	hasWrites      bool
 	// unsizedReads is the input of the next addSizeProbe.
 	unsizedReads []*Step
 	// atomicKeys has the hashes of all keys of the atomic writes, and atomicSize their bytes.
@@ -167,13 +170,16 @@ var (
 func New(options Options) *Pipeline {
 	p := pipelines.Get().(*Pipeline)
 	p.options, p.addedReadCount, p.unsizedReads = options, 0, nil
-	p.atomicSize = 0
+	p.atomicSize, p.hasWrites = 0, false
 	clear(p.atomicKeys)
 	return p
 }
 
 // GetStepCount returns the number of steps of all commands.
 func (p *Pipeline) GetStepCount() int { return len(p.steps) }
+
+// HasWrites reports whether any command is a write.
+func (p *Pipeline) HasWrites() bool { return p.hasWrites }
 
 // extendSlice appends an element, and reuses the one beyond the slice's length if there is one.
 func extendSlice[Element any](elements *[]*Element) *Element {
@@ -186,6 +192,7 @@ func extendSlice[Element any](elements *[]*Element) *Element {
 
 // AddCommand adds a command that sends request for each key. Unless keepsValues is set, its steps have only a ValueSize.
 func (p *Pipeline) AddCommand(request kv.Request, keys [][]byte, keepsValues bool) {
+	p.hasWrites = p.hasWrites || request.Kind.IsWrite()
 	if len(p.unsizedReads) > 0 && request.Kind.IsWrite() {
 		p.addSizeProbe()
 	}

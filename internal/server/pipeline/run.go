@@ -18,7 +18,7 @@ const (
 )
 
 var (
-	// StoppingResponse is the result of an operation that could not start before the stop deadline.
+	// StoppingResponse is the result of an operation that could not start before the end of a stop's grace.
 	StoppingResponse = kv.Response{Status: kv.StatusRetry, Message: "the node is stopping"}
 	expiredResponse  = kv.Response{Status: kv.StatusRetry, Message: "the request was not sent before the deadline"}
 	noBucketResponse = kv.Response{Status: kv.StatusRetry, Message: "the key was not read from the bucket in time"}
@@ -26,10 +26,10 @@ var (
 
 type runState struct {
 	isRunning bool
-	// headIndex is that of the first undelivered command. No step has started in the commands from startedCount on.
-	headIndex, startedCount int
-	writeCount              int // in the window
-	lanes                   [laneCount]lane
+	// headIndex is that of the first undelivered command.
+	headIndex  int
+	writeCount int // in the window
+	lanes      [laneCount]lane
 	tickState
 	// pinQueue has the steps whose values were reserved because they could not be pinned. pinnedSize is the sum over all commands.
 	pinQueue   []*Step
@@ -45,7 +45,7 @@ type runState struct {
 	outputState
 }
 
-// Run delivers every command, or after a stop's grace all up to the last that has started. The others have no effect.
+// Run delivers every command. After a stop's grace, those that have not started get StoppingResponse.
 func (p *Pipeline) Run(ctx context.Context) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -73,9 +73,6 @@ func (p *Pipeline) Run(ctx context.Context) {
 			continue
 		}
 		deadline, isStopping := p.options.getDeadline(ctx)
-		if isStopping && p.headIndex >= p.startedCount {
-			break
-		}
 		p.yieldMemory(head)
 		p.releaseHeldWrites()
 		needsMemory := p.startSteps(ctx, deadline, isStopping)
@@ -124,8 +121,7 @@ func (p *Pipeline) notifyRun() {
 	}
 }
 
-// IsStopGraceOver reports whether a node that began to stop timeout before stopDeadline may start no further commands.
-// Until then it finishes pipelines, since libraries discard all replies of one that is cut.
+// IsStopGraceOver reports whether a stopping node refuses further commands, which would have too little of timeout before stopDeadline.
 func IsStopGraceOver(stopDeadline time.Time, timeout time.Duration) bool {
 	return !stopDeadline.IsZero() && time.Now().After(GetStopGraceEnd(stopDeadline, timeout))
 }
@@ -133,6 +129,14 @@ func IsStopGraceOver(stopDeadline time.Time, timeout time.Duration) bool {
 // GetStopGraceEnd returns the time after which IsStopGraceOver is true.
 func GetStopGraceEnd(stopDeadline time.Time, timeout time.Duration) time.Time {
 	return stopDeadline.Add(-timeout * 7 / 10)
+}
+
+func (o *Options) isPastStopDeadline() bool {
+	if o.GetStopDeadline == nil {
+		return false
+	}
+	stopDeadline := o.GetStopDeadline()
+	return !stopDeadline.IsZero() && time.Now().After(stopDeadline)
 }
 
 // getDeadline returns the deadline of a step that starts now, and the result of IsStopGraceOver.
@@ -161,8 +165,8 @@ func (p *Pipeline) startSteps(ctx context.Context, deadline time.Time, isStoppin
 		c, isWrite := s.command, s.Request.Kind.IsWrite()
 		refusal := p.options.Failures.findFailure(&s.Request)
 		switch {
-		case isStopping && c.index >= p.startedCount:
-			return false
+		case isStopping && !c.hasStarted:
+			refusal = &StoppingResponse
 		case s.index >= c.limitIndex:
 			refusal = &p.options.OversizeResponse
 		case c.readFailure != nil:
@@ -206,7 +210,7 @@ func (p *Pipeline) startSteps(ctx context.Context, deadline time.Time, isStoppin
 
 func (p *Pipeline) submitStep(s *Step, deadline time.Time) {
 	s.state, s.Deadline, s.startTick = stateInFlight, deadline, p.tickCount
-	p.startedCount, p.sampledSteps[getSampleIndex(s)] = max(p.startedCount, s.command.index+1), s
+	s.command.hasStarted, p.sampledSteps[getSampleIndex(s)] = true, s
 	p.submitted = append(p.submitted, &s.Operation)
 }
 

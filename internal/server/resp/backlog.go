@@ -6,8 +6,6 @@ import (
 	"net"
 	"os"
 	"time"
-
-	"github.com/curlew-grid/tierkv/internal/server/pipeline"
 )
 
 const (
@@ -18,8 +16,6 @@ const (
 	backlogTimeout = 5 * time.Second
 	// stallDuration, without input or output, starts to read ahead. It is far enough below minClientTimeout to find the end of most inputs before that.
 	stallDuration = 100 * time.Millisecond
-	// stopInputTimeout is how long a stopping node waits for the next part of a pipeline.
-	stopInputTimeout = 250 * time.Millisecond
 )
 
 const errBacklogFull limitError = "the node's memory for pipelines with unread replies is in use; this command and all later ones were not run"
@@ -44,17 +40,17 @@ func (c *limitedConnection) sendWithBacklog(send func() error) error {
 	return err
 }
 
-// fillBacklog runs until writeContext ends, a stop's grace is over or the input is refused. It leaves errors to the session's next read, which meets them again.
+// fillBacklog runs until writeContext ends, a stop ends the transfers or the input is refused. It leaves errors to the session's next read, which meets them again.
 func (c *limitedConnection) fillBacklog(writeContext context.Context) {
 	ctx, cancel := context.WithCancel(writeContext)
 	defer cancel()
-	defer c.cancelAfterStopGrace(cancel)()
+	defer c.cancelAtTransferDeadline(cancel)()
 	for {
 		// Clearing the deadline precedes the check, so that it cannot undo the interruption at the end of the write.
 		if _ = c.SetReadDeadline(time.Time{}); ctx.Err() != nil || c.hasDiscardedInput {
 			return
 		}
-		if err := c.readIntoBacklog(func() bool { return c.reserveChunk(ctx) }); err == nil {
+		if err := c.readIntoBacklog(c.Conn.Read, func() bool { return c.reserveChunk(ctx) }); err == nil {
 			c.renewWriteDeadline()
 		} else if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return
@@ -63,7 +59,7 @@ func (c *limitedConnection) fillBacklog(writeContext context.Context) {
 }
 
 // readIntoBacklog reads once. It returns errBacklogFull if it needs a chunk, and reserveChunk reports false.
-func (c *limitedConnection) readIntoBacklog(reserveChunk func() bool) error {
+func (c *limitedConnection) readIntoBacklog(read func([]byte) (int, error), reserveChunk func() bool) error {
 	if last := len(c.backlog) - 1; last < 0 || len(c.backlog[last]) == cap(c.backlog[last]) {
 		if !reserveChunk() {
 			return errBacklogFull
@@ -73,36 +69,34 @@ func (c *limitedConnection) readIntoBacklog(reserveChunk func() bool) error {
 		c.backlog = append(c.backlog, make([]byte, 0, backlogChunkSize))
 	}
 	chunk := &c.backlog[len(c.backlog)-1]
-	count, err := c.Conn.Read((*chunk)[len(*chunk):cap(*chunk)])
-	*chunk = (*chunk)[:len(*chunk)+count]
+	count, err := read((*chunk)[len(*chunk):cap(*chunk)])
+	if *chunk = (*chunk)[:len(*chunk)+count]; count > 0 {
+		// A reply is outstanding, so this input continues the client's pipeline.
+		c.hasPipelineEnded = false
+	}
 	return err
 }
 
 // readAheadIfStalled empties the socket while the commands in progress get no result, since a client's closure waits
-// behind its unsent input. It leaves errors to the session's next read, and spareBacklogSize bytes to blocked writes.
+// behind its unsent input. It leaves errors to the session's next read.
 func (c *limitedConnection) readAheadIfStalled() {
-	if c.ctx.Err() != nil || c.hasDiscardedInput || c.backlogBudget == nil || !c.isAuthenticated() ||
+	if c.hasDiscardedInput || c.backlogBudget == nil || !c.isAuthenticated() ||
 		getUnreadSize(c.Conn) < minHidingInputSize || min(c.abandonment.getTimeSinceRead(), getTimeSinceOutput(c.Conn)) < stallDuration {
 		return
 	}
-	reserveChunk := func() bool {
-		isReserved := c.backlogBudget.TryAcquire(backlogChunkSize + c.spareBacklogSize)
-		if isReserved {
-			c.backlogBudget.Release(c.spareBacklogSize)
-		}
-		return isReserved
-	}
 	_ = c.SetReadDeadline(time.Now().Add(backlogDelay))
-	for c.readIntoBacklog(reserveChunk) == nil {
+	for c.readIntoBacklog(c.Conn.Read, c.tryReserveChunk) == nil {
 		continue
 	}
 }
 
-// cancelAfterStopGrace calls cancel when the grace of a stop ends. Its result is that of context.AfterFunc.
-func (c *limitedConnection) cancelAfterStopGrace(cancel context.CancelFunc) func() bool {
-	return context.AfterFunc(c.ctx, func() {
-		time.AfterFunc(time.Until(pipeline.GetStopGraceEnd(c.getStopDeadline(), c.shutdownTimeout)), cancel)
-	})
+// tryReserveChunk leaves spareBacklogSize bytes to blocked writes.
+func (c *limitedConnection) tryReserveChunk() bool {
+	isReserved := c.backlogBudget.TryAcquire(backlogChunkSize + c.spareBacklogSize)
+	if isReserved {
+		c.backlogBudget.Release(c.spareBacklogSize)
+	}
+	return isReserved
 }
 
 // renewWriteDeadline follows input, since a client that is still sending has not stalled.
@@ -137,7 +131,7 @@ func (c *limitedConnection) reserveChunk(ctx context.Context) bool {
 	return false
 }
 
-// discardDuringWrite lets the client finish sending at a stop or a refusal, after which no further input is executed.
+// discardDuringWrite lets the client finish sending after a refusal or the end of a stream at a stop, after which no further input is executed.
 func (c *limitedConnection) discardDuringWrite(writeContext context.Context) {
 	for buffer := make([]byte, readBufferSize); ; {
 		// The stop's own interruption can arrive after this, so only writeContext tells that the write has ended.
@@ -158,7 +152,7 @@ func (c *limitedConnection) discardDuringWrite(writeContext context.Context) {
 func (c *limitedConnection) readInput(buffer []byte) (count int, _ error) {
 	if c.isInputRefused {
 		return 0, errBacklogFull
-	} else if c.ctx.Err() != nil && !c.canFinishPipeline() {
+	} else if c.ctx.Err() != nil && !c.canReadAtStop() {
 		return 0, net.ErrClosed
 	}
 	for len(c.backlog) > 0 && count < len(buffer) {
@@ -173,39 +167,7 @@ func (c *limitedConnection) readInput(buffer []byte) (count int, _ error) {
 	return c.readSocket(buffer)
 }
 
-// readSocket waits stopInputTimeout for input at a stop. A client can be between two parts of a pipeline even if the first has its replies.
-func (c *limitedConnection) readSocket(buffer []byte) (int, error) {
-	count, err := c.Conn.Read(buffer)
-	// The stop interrupts reads once, and may do so after the first new deadline.
-	for deadline := time.Now().Add(stopInputTimeout); count == 0 && errors.Is(err, os.ErrDeadlineExceeded) &&
-		c.ctx.Err() != nil && c.canFinishPipeline() && time.Now().Before(deadline); {
-		_ = c.SetReadDeadline(deadline)
-		count, err = c.Conn.Read(buffer)
-	}
-	return count, err
-}
-
-// detectPipelineEnd precedes the last replies of a batch. At a stop, a client that sends nothing without them has ended its pipeline.
-func (c *limitedConnection) detectPipelineEnd() {
-	hasBacklog := len(c.backlog) > 0 && len(c.backlog[0]) > 0
-	if c.ctx.Err() == nil || c.hasPipelineEnded || hasBacklog || !c.canFinishPipeline() {
-		return
-	}
-	buffer := make([]byte, readBufferSize)
-	_ = c.SetReadDeadline(time.Now())
-	count, _ := c.readSocket(buffer)
-	if c.hasPipelineEnded = count == 0; count > 0 {
-		// The backlog can have one empty chunk.
-		c.releaseBacklog()
-		c.backlog, c.isFirstChunkUnreserved = append(c.backlog, buffer[:count:count]), true
-	}
-}
-
-// canFinishPipeline reports whether a stopping node expects more input in the current pipeline, and may still run it.
-func (c *limitedConnection) canFinishPipeline() bool {
-	hasMoreInput := c.readTimeout != idleTimeout && c.readTimeout != pipelineBufferTimeout || !c.hasPipelineEnded
-	return hasMoreInput && !c.hasDiscardedInput && !pipeline.IsStopGraceOver(c.getStopDeadline(), c.shutdownTimeout)
-}
+func (c *limitedConnection) hasBacklog() bool { return len(c.backlog) > 0 && len(c.backlog[0]) > 0 }
 
 func (c *limitedConnection) releaseBacklog() {
 	for len(c.backlog) > 0 {

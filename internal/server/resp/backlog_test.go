@@ -30,14 +30,15 @@ func startBlockedSession(ctx context.Context, t *testing.T, backlogBudget *semap
 
 func TestStopAnswersClientThatSendsBeforeItReads(t *testing.T) {
 	const echoCount = 20_000
+	allReplies := strings.Repeat("$2\r\nxx\r\n", echoCount)
 	for name, test := range map[string]struct {
-		stopDelay         time.Duration
-		budgetSize        int64
-		expectedEchoCount int
+		stopDelay       time.Duration
+		budgetSize      int64
+		expectedReplies string
 	}{
-		"before the backlog is read": {backlogDelay / 2, maxBacklogSize, echoCount},
-		"during a read":              {time.Second, maxBacklogSize, echoCount},
-		"without backlog budget":     {time.Second, 0, 0},
+		"before the backlog is read": {backlogDelay / 2, maxBacklogSize, allReplies},
+		"during a read":              {time.Second, maxBacklogSize, allReplies},
+		"without backlog budget":     {time.Second, 0, "-ERR " + string(errBacklogFull) + "\r\n"},
 	} {
 		testcheck.RunInBubble(t, func(t *testing.T) {
 			ctx, stop := context.WithCancel(t.Context())
@@ -47,7 +48,7 @@ func TestStopAnswersClientThatSendsBeforeItReads(t *testing.T) {
 			stop()
 			synctest.Wait()
 			_, err := io.WriteString(connection, strings.Repeat("ECHO xx\n", echoCount))
-			expected := "+PONG\r\n" + strings.Repeat("$2\r\nxx\r\n", test.expectedEchoCount)
+			expected := "+PONG\r\n" + test.expectedReplies
 			if output, _ := io.ReadAll(connection); err != nil || string(output) != expected {
 				t.Errorf("stop %s: the replies are %d bytes, %.40q, expected %d; write error: %v", name, len(output), output, len(expected), err)
 			}

@@ -73,6 +73,8 @@ func (b *batch) getStepCount() int {
 	return b.commands.GetStepCount()
 }
 
+func (b *batch) hasWrites() bool { return b.commands != nil && b.commands.HasWrites() }
+
 func (b *batch) isFull() bool { return b.getStepCount() >= maxBatchLength }
 
 // getOptions completes the options at their first use, since a session without steps needs no router.

@@ -42,14 +42,15 @@ func (s *session) deleteSpan(prefix, start, end []byte) {
 	if !span.IsEmpty() && !s.authorizeRequest(&kv.Request{Kind: kv.KindDeleteRange, Key: []byte(span.Start), End: []byte(span.End)}) {
 		return
 	}
-	if s.writeReplies() != nil || s.isClosing || !s.waitForReplySpace() ||
-		pipeline.IsStopGraceOver(s.batch.GetStopDeadline(), s.batch.Timeout) {
+	if s.writeReplies() != nil || s.isClosing || !s.waitForReplySpace() {
 		s.isClosing = true
 		return
 	}
 	refusal := s.batch.Failures.FindDeletionFailure(span)
 	if s.batch.UnknownKeys.OverlapsSpan(span) {
 		refusal = &pipeline.UnorderedResponse
+	} else if pipeline.IsStopGraceOver(s.batch.GetStopDeadline(), s.batch.Timeout) {
+		refusal = &pipeline.StoppingResponse
 	}
 	if refusal != nil {
 		s.addLiteral(redcon.AppendError(nil, getErrorCode(refusal.Status)+refusal.Message))

@@ -24,7 +24,7 @@ func TestInputWaitsForMemoryAsLongAsTheServersTimeout(t *testing.T) {
 }
 
 func TestCommandWaitsForItsBufferDuringTheGraceOfAStop(t *testing.T) {
-	for releaseDelay, isBufferExpected := range map[time.Duration]bool{2 * time.Second: true, 4 * time.Second: false} {
+	for releaseDelay, isBufferExpected := range map[time.Duration]bool{2 * time.Second: true, 9 * time.Second: true, 11 * time.Second: false} {
 		testcheck.RunInBubble(t, func(t *testing.T) {
 			ctx, stop := context.WithCancel(t.Context())
 			connection := &limitedConnection{ctx: ctx, shutdownTimeout: 10 * time.Second, budget: semaphore.NewWeighted(1)}

@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -26,8 +25,6 @@ const (
 	// idleTimeout is the longest wait for a command's first byte, and transferTimeout for the rest of it, or for the client to accept a part of a reply.
 	idleTimeout     = 10 * time.Minute
 	transferTimeout = 30 * time.Second
-	// stopTimeoutFactor times a command's timeout is how long a stop waits for a client to accept its replies. By default that is transferTimeout.
-	stopTimeoutFactor = 3
 	// largeBufferBudget bounds the read buffers above commandReader.getBaseSize of all connections together, as does an eighth of the memory limit.
 	largeBufferBudget = 512 << 20
 	// maxBacklogSize bounds the backlogs of all connections together, as does a sixteenth of the memory limit.
@@ -54,7 +51,7 @@ type limiter interface {
 	releasePipelineBuffer()
 }
 
-// limitedConnection implements limiter. When ctx ends, its reads end with the current pipeline, its commands get shutdownTimeout, and their replies lingerTimeout more.
+// limitedConnection implements limiter. When ctx ends, its reads end with the current pipeline, within the multiples of shutdownTimeout in stop.go.
 type limitedConnection struct {
 	net.Conn
 	ctx             context.Context //nolint:containedctx // Read and Write take no context.
@@ -79,24 +76,14 @@ type limitedConnection struct {
 	recordInput func()
 	// isInputRefused is set once input has been discarded for lack of backlogBudget.
 	isInputRefused bool
-	// hasDiscardedInput also covers a stop. detectPipelineEnd sets hasPipelineEnded.
-	hasDiscardedInput, hasPipelineEnded bool
+	// hasDiscardedInput also covers a stop.
+	hasDiscardedInput bool
 	// freeOutputSize is a lower bound of the free part of getSendCapacity.
 	freeOutputSize  int
 	hasOutputFailed bool
 	reservedSize    int
 	readTimeout     time.Duration
-	stopOnce        sync.Once
-	stopDeadline    time.Time
-}
-
-// getStopDeadline returns the time by which all commands must end, or zero until ctx has ended.
-func (c *limitedConnection) getStopDeadline() time.Time {
-	if c.ctx.Err() == nil {
-		return time.Time{}
-	}
-	c.stopOnce.Do(func() { c.stopDeadline = time.Now().Add(c.shutdownTimeout) })
-	return c.stopDeadline
+	stopState
 }
 
 func (c *limitedConnection) setReadTimeout(timeout time.Duration) {
@@ -105,11 +92,6 @@ func (c *limitedConnection) setReadTimeout(timeout time.Duration) {
 	if _ = c.SetReadDeadline(time.Now().Add(timeout)); c.ctx.Err() != nil {
 		c.interruptTransfers()
 	}
-}
-
-func (c *limitedConnection) interruptTransfers() {
-	_ = c.SetReadDeadline(time.Now())
-	_ = c.SetWriteDeadline(c.getStopDeadline().Add(lingerTimeout))
 }
 
 // Read names only the timeout of an incomplete command. A pooled client would take a message on an idle connection for its next reply.
@@ -139,7 +121,7 @@ func (c *limitedConnection) reserveBuffer(size int) error {
 	// shutdownTimeout is the timeout of a command.
 	ctx, cancel := context.WithTimeout(context.Background(), c.shutdownTimeout)
 	defer cancel()
-	defer c.cancelAfterStopGrace(cancel)()
+	defer c.cancelAtTransferDeadline(cancel)()
 	var err error
 	if c.reservedSize > 0 || size > c.maxReservedSize && c.maxReservedSize > 0 {
 		err = c.overdraft.Acquire(ctx, 1)
@@ -201,7 +183,7 @@ func (c *limitedConnection) discardInput() {
 		isActive := count > 0 && (!deadline.IsZero() || c.isInputRefused)
 		if getUndeliveredSize(c.Conn) > 0 {
 			if isActive = true; !deadline.IsZero() {
-				deadline = deadline.Add(c.shutdownTimeout * (stopTimeoutFactor - 1))
+				deadline = c.getTransferDeadline()
 			}
 		}
 		if !errors.Is(err, os.ErrDeadlineExceeded) || !isActive || time.Now().After(cmp.Or(deadline, startTime.Add(transferTimeout))) {

@@ -48,7 +48,7 @@ type session struct {
 	login    *login
 	recorder audit.Recorder
 	// detectPipelineEnd, if set, is limitedConnection.detectPipelineEnd.
-	detectPipelineEnd func()
+	detectPipelineEnd func(hasUnparsedInput, hasPipelinedWrites bool) (isStream bool)
 
 	name    string
 	isRESP3 bool
@@ -112,8 +112,7 @@ func (s *session) addSteps(kind replyKind, request kv.Request, keys [][]byte) {
 	if !s.batch.runQueuedCommand(request, keys, keepsValues) {
 		s.deliverReply(newFailedSteps(pipeline.NoMemoryResponse))
 	}
-	// The reply remains only if the node is stopping.
-	s.isClosing, s.replies = s.flushOutput() != nil || len(s.replies) > 0, nil
+	s.isClosing = s.finishReplies(false) != nil || s.isClosing
 }
 
 // waitForMoreInput also forgets the failures, since the client may have sent that input after their cause had ended.
@@ -143,13 +142,16 @@ func (s *session) writeReplies() error {
 	if len(s.replies) == 0 {
 		return nil
 	}
+	hasPipelinedWrites := len(s.replies) > 1 && s.batch.hasWrites()
 	s.writeLiterals()
-	// Replies remain only if the node is stopping, and the client may resend their commands.
-	if s.batch.runCommands(); len(s.replies) > 0 {
-		s.isClosing = true
-	}
+	s.batch.runCommands()
+	return s.finishReplies(hasPipelinedWrites)
+}
+
+// finishReplies sends the last replies of a batch.
+func (s *session) finishReplies(hasPipelinedWrites bool) error {
 	if s.replies = nil; !s.isClosing && s.detectPipelineEnd != nil {
-		s.detectPipelineEnd()
+		s.isClosing = s.detectPipelineEnd(len(s.reader.unparsed) > 0, hasPipelinedWrites)
 	}
 	return s.flushOutput()
 }

@@ -69,6 +69,9 @@ func TestStopAnswersExecutedWritesOnASlowLink(t *testing.T) {
 	if okCount := strings.Count(replies, "+OK"); okCount != executedCount || executedCount == 0 {
 		t.Errorf("%d of %d executed writes were answered", okCount, executedCount)
 	}
+	if replyCount := strings.Count(replies, "+OK") + strings.Count(replies, "$100000") + strings.Count(replies, "-UNAVAILABLE"); replyCount != 60 {
+		t.Errorf("60 commands have %d replies", replyCount)
+	}
 }
 
 func TestStopKeepsValuesThatItCanDeliver(t *testing.T) {

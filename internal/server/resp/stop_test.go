@@ -28,7 +28,7 @@ func connectToServer(ctx context.Context, t *testing.T, cluster *rpctest.Cluster
 	return connection
 }
 
-func TestStopAnswersEveryExecutedCommand(t *testing.T) {
+func TestStopAnswersEveryCommand(t *testing.T) {
 	const timeout, writeDelay = 3 * time.Second, 20 * time.Millisecond
 	// The writes of one key would take longer than the drain. A write of another key runs before most of them.
 	chain := strings.Repeat("SET a 1\n", 1000)
@@ -57,8 +57,8 @@ func TestStopAnswersEveryExecutedCommand(t *testing.T) {
 			}
 			if _, isStored := cluster.GetValue("z"); isStored && !strings.HasSuffix(replies, "+OK\r\n") {
 				t.Error("the last command was executed without a reply")
-			} else if !isStored && strings.Contains(replies, "-") {
-				t.Errorf("a prefix could have been answered without errors, but the replies end in %q", replies[len(replies)-50:])
+			} else if replyCount := strings.Count(replies, "\n"); replyCount != strings.Count(input, "\n") {
+				t.Errorf("%d commands have %d replies", strings.Count(input, "\n"), replyCount)
 			}
 		})
 	}
@@ -72,7 +72,7 @@ func TestStopDeliversRepliesAfterTimeoutOfCommands(t *testing.T) {
 	testcheck.SkipUnlessLong(t)
 	t.Parallel()
 	const timeout = 5 * time.Second
-	requireRepliesAfterStop(t, timeout, timeout+2*lingerTimeout)
+	requireRepliesAfterStop(t, timeout, timeout*22/10+2*lingerTimeout)
 }
 
 func requireRepliesAfterStop(t *testing.T, timeout, readDelay time.Duration) {

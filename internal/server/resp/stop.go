@@ -1,0 +1,166 @@
+package resp
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/server/pipeline"
+)
+
+// Libraries discard all replies of a pipeline whose connection ends, and their callers then repeat its executed writes.
+// So a stopping node answers every command of a pipeline, if only with a refusal. With DefaultTimeout, it
+//
+//	from 12 s  ends the connections of streaming clients, which resend only their unanswered commands
+//	from 15 s  refuses the commands that have not started (pipeline.GetStopGraceEnd)
+//	at   22 s  ends the commands in progress
+//	at   30 s  ends all transfers
+const (
+	// stopTimeoutFactor times a command's timeout is how long a stop waits for a client. By default that is transferTimeout.
+	stopTimeoutFactor = 3
+	// stopInputTimeout is how long a stopping node waits for the next part of a pipeline.
+	stopInputTimeout = 250 * time.Millisecond
+	// maxPipelinePause extends that wait, from the last input, for a client that pipelines writes. It is below the libraries' default read timeouts.
+	maxPipelinePause = 1500 * time.Millisecond
+)
+
+type stopState struct {
+	stopOnce sync.Once
+	stopTime time.Time
+	// hasPipelineEnded is set once the client has sent nothing although a reply was outstanding.
+	hasPipelineEnded, hasPipelinedWrites bool
+	// streamScore is the number of batches since the stop after which the node had caught up with the client, minus that of the others.
+	streamScore int
+}
+
+// getStopTime requires that ctx has ended.
+func (c *limitedConnection) getStopTime() time.Time {
+	c.stopOnce.Do(func() { c.stopTime = time.Now() })
+	return c.stopTime
+}
+
+// getStopDeadline returns the time by which all commands must end, or zero until ctx has ended.
+func (c *limitedConnection) getStopDeadline() time.Time {
+	if c.ctx.Err() == nil {
+		return time.Time{}
+	}
+	return c.getStopTime().Add(c.shutdownTimeout * 22 / 10)
+}
+
+func (c *limitedConnection) getStopGraceEnd() time.Time {
+	return pipeline.GetStopGraceEnd(c.getStopDeadline(), c.shutdownTimeout)
+}
+
+// getTransferDeadline requires that ctx has ended.
+func (c *limitedConnection) getTransferDeadline() time.Time {
+	return c.getStopTime().Add(stopTimeoutFactor * c.shutdownTimeout)
+}
+
+func (c *limitedConnection) interruptTransfers() {
+	_ = c.SetReadDeadline(time.Now())
+	_ = c.SetWriteDeadline(c.getTransferDeadline())
+}
+
+// cancelAtTransferDeadline calls cancel when a stop ends the transfers. Its result is that of context.AfterFunc.
+func (c *limitedConnection) cancelAtTransferDeadline(cancel context.CancelFunc) func() bool {
+	return context.AfterFunc(c.ctx, func() { time.AfterFunc(time.Until(c.getTransferDeadline()), cancel) })
+}
+
+// isCommandIncomplete reports whether the session's current read is for the rest of a command.
+func (c *limitedConnection) isCommandIncomplete() bool {
+	return c.readTimeout != idleTimeout && c.readTimeout != pipelineBufferTimeout
+}
+
+// canReadAtStop reports whether a stopping node has or expects more input of the current pipeline.
+func (c *limitedConnection) canReadAtStop() bool {
+	hasMoreInput := !c.hasPipelineEnded || c.hasBacklog() || c.isCommandIncomplete()
+	return hasMoreInput && !c.hasDiscardedInput && time.Now().Before(c.getTransferDeadline())
+}
+
+// getPauseTimeout returns how long a stopping node waits for input between two commands.
+func (c *limitedConnection) getPauseTimeout() time.Duration {
+	if !c.hasPipelinedWrites {
+		return stopInputTimeout
+	}
+	return max(stopInputTimeout, maxPipelinePause-c.abandonment.getTimeSinceRead())
+}
+
+// readSocket continues a read that a stop has interrupted. A client can be between two parts of a pipeline even if the first has its replies.
+func (c *limitedConnection) readSocket(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || c.ctx.Err() == nil || !c.canReadAtStop() {
+		return count, err
+	}
+	timeout := c.getPauseTimeout()
+	if c.readTimeout == gatherTimeout {
+		timeout = stopInputTimeout
+	} else if c.isCommandIncomplete() && c.isAuthenticated() {
+		timeout = max(timeout, time.Until(c.getStopDeadline()))
+	}
+	count, err = c.readAtStop(buffer, timeout)
+	c.hasPipelineEnded = count == 0
+	return count, err
+}
+
+func (c *limitedConnection) readAtStop(buffer []byte, timeout time.Duration) (count int, err error) {
+	// The stop interrupts reads once, and may do so after the first new deadline.
+	for deadline := time.Now().Add(min(timeout, time.Until(c.getTransferDeadline()))); ; {
+		_ = c.SetReadDeadline(deadline)
+		if count, err = c.Conn.Read(buffer); count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || !time.Now().Before(deadline) {
+			return count, err
+		}
+	}
+}
+
+// detectPipelineEnd precedes the last replies of a batch. At a stop, a client that sends nothing without them has ended its pipeline.
+// It reports true if the session must end, since the client is streaming.
+func (c *limitedConnection) detectPipelineEnd(hasUnparsedInput, hasPipelinedWrites bool) (isStream bool) {
+	if c.hasPipelinedWrites = c.hasPipelinedWrites || hasPipelinedWrites; c.ctx.Err() == nil || c.hasPipelineEnded || !c.canReadAtStop() {
+		return false
+	}
+	if hasUnparsedInput || c.hasBacklog() || getUnreadSize(c.Conn) >= backlogChunkSize {
+		c.streamScore--
+	} else {
+		c.streamScore++
+	}
+	remaining := time.Until(c.getStopGraceEnd())
+	if c.streamScore > 0 && remaining > 0 && remaining <= c.shutdownTimeout*3/10 && c.backlogBudget != nil && c.isAuthenticated() {
+		return c.detectStream()
+	} else if hasUnparsedInput || c.hasBacklog() {
+		return false
+	}
+	buffer := make([]byte, readBufferSize)
+	count, _ := c.readAtStop(buffer, c.getPauseTimeout())
+	if c.hasPipelineEnded = count == 0; count > 0 {
+		// The backlog can have one empty chunk.
+		c.releaseBacklog()
+		c.backlog, c.isFirstChunkUnreserved = append(c.backlog, buffer[:count:count]), true
+	}
+	return false
+}
+
+// detectStream reads ahead without a reply. A client that multiplexes callers then runs out of commands, and those in the backlog are its last.
+// It reports true, and discards the backlog, if the client still sends when they could no longer start or there is no memory for them.
+func (c *limitedConnection) detectStream() bool {
+	endTime, pauseTimeout := c.getStopGraceEnd().Add(-c.shutdownTimeout/10), stopInputTimeout
+	if c.hasPipelinedWrites {
+		pauseTimeout = maxPipelinePause
+	}
+	read := func(buffer []byte) (int, error) {
+		return c.readAtStop(buffer, max(stopInputTimeout, min(pauseTimeout, time.Until(endTime))))
+	}
+	for {
+		err := c.readIntoBacklog(read, c.tryReserveChunk)
+		if err != nil && !errors.Is(err, errBacklogFull) {
+			c.hasPipelineEnded = true
+			return false
+		} else if err != nil || time.Now().After(endTime) {
+			break
+		}
+	}
+	c.hasDiscardedInput = true
+	c.releaseBacklog()
+	return true
+}
