@@ -261,7 +261,7 @@ func (m *monitor) visitMeasurements(visit func(reports []RangeReport, load nodea
 
 // describeNode reads the replicas again, so that its answer includes the effect of every command that has returned.
 func (m *monitor) describeNode(request DescribeNodeRequest) (NodeDescription, error) {
-	description := NodeDescription{Load: m.Host.GetNodeLoad(), State: m.getStateIfNewer(request.SystemVersion)}
+	description := NodeDescription{Load: m.measureLoad(), State: m.getStateIfNewer(request.SystemVersion)}
 	description.ClusterVersion, description.NewestClusterVersion = m.ActiveVersion.GetVersion(), version.Cluster
 	description.Divergences = m.listDivergences()
 	description.NodeID, description.LeaseFailure = m.NodeID, m.describeLeaseFailure()

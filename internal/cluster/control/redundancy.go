@@ -55,7 +55,7 @@ func (c *coordinator) assessRedundancy(cluster *placement.Cluster) *redundancy {
 		if !c.hasConnectedQuorum(&current.Descriptor, isVoting) {
 			result.UnavailableCount++
 		}
-		if countCurrentVoters(current, isVoting) < requiredCount || len(c.listFullMinority(&current.Descriptor, isVoting)) > 0 {
+		if c.countCurrentVoters(current, isVoting) < requiredCount || len(c.listFullMinority(&current.Descriptor, isVoting)) > 0 {
 			deficientCount++
 		}
 	}
@@ -81,15 +81,15 @@ func (c *coordinator) hasConnectedQuorum(descriptor *keyspace.Descriptor, isVoti
 	})
 }
 
-// countCurrentVoters returns how many voters are up and caught up, on the worse side of a joint configuration.
-func countCurrentVoters(r *placement.Range, isVoting map[keyspace.NodeID]bool) int {
+// countCurrentVoters returns how many voters are up and as caught up as they can be, on the worse side of a joint configuration.
+func (c *coordinator) countCurrentVoters(r *placement.Range, isVoting map[keyspace.NodeID]bool) int {
 	if !isVoting[r.Leader] {
 		return 0
 	}
-	oldCount, newCount := 0, 0
+	oldCount, newCount, isLagExcused := 0, 0, c.isLagAwaitingRestart(r, isVoting)
 	for _, member := range r.Descriptor.Replicas {
 		if member.Role == keyspace.RoleLearner || !isVoting[member.NodeID] ||
-			slices.Contains(r.Stats.LaggingNodes, member.NodeID) {
+			!isLagExcused && slices.Contains(r.Stats.LaggingNodes, member.NodeID) {
 			continue
 		}
 		if member.Role != keyspace.RoleIncoming {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/cluster/placement"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 )
 
 // minLagDuration spans three reports. One can catch a healthy follower before its first answer to a new leader or range.
@@ -37,7 +38,7 @@ func (c *coordinator) findWeakestNode(cluster *placement.Cluster, isVoting map[k
 			diskLimitCounts[id]++
 		}
 		// A leader that finds most members behind is itself impaired.
-		if 2*len(r.Stats.LaggingNodes) > len(r.Descriptor.Replicas) {
+		if 2*len(r.Stats.LaggingNodes) > len(r.Descriptor.Replicas) || c.isLagAwaitingRestart(r, isVoting) {
 			continue
 		}
 		for index, id := range r.Stats.LaggingNodes {
@@ -106,6 +107,37 @@ func (c *coordinator) listFullMinority(descriptor *keyspace.Descriptor, isVoting
 		return ids
 	}
 	return nil
+}
+
+// IsLagAwaitingRestart reports whether only a restart can end the lag in a range: its lagging voters are a full minority, and
+// the bucket rejects the settings of a voter. getLoad returns nil for a node that is down.
+func IsLagAwaitingRestart(descriptor *keyspace.Descriptor, laggingNodes []keyspace.NodeID, getLoad func(keyspace.NodeID) *nodeapi.NodeLoad) bool {
+	if len(laggingNodes) == 0 {
+		return false
+	}
+	isCurrent := func(member keyspace.Replica) bool { return !slices.Contains(laggingNodes, member.NodeID) }
+	hasRejectedVoter := false
+	for _, member := range descriptor.Replicas {
+		if member.Role == keyspace.RoleLearner {
+			continue
+		}
+		load := getLoad(member.NodeID)
+		if load == nil || !isCurrent(member) && !load.IsAtDiskLimit {
+			return false
+		}
+		hasRejectedVoter = hasRejectedVoter || load.IsBucketMisconfigured
+	}
+	return hasRejectedVoter && descriptor.HasQuorum(isCurrent)
+}
+
+// isLagAwaitingRestart requires the mutex.
+func (c *coordinator) isLagAwaitingRestart(r *placement.Range, isVoting map[keyspace.NodeID]bool) bool {
+	return IsLagAwaitingRestart(&r.Descriptor, r.Stats.LaggingNodes, func(id keyspace.NodeID) *nodeapi.NodeLoad {
+		if !isVoting[id] {
+			return nil
+		}
+		return &c.nodes[id].load
+	})
 }
 
 // isVerdictConclusive reports whether the last verdict may end a node's blocking reason. It must rest on reports made since the node

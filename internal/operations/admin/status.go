@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/cluster/control"
 	"github.com/curlew-grid/tierkv/internal/cluster/placement"
 	"github.com/curlew-grid/tierkv/internal/replication/degradation"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
@@ -39,7 +40,7 @@ type Status struct {
 	ReadOnlyRanges []keyspace.RangeID
 	// UnderReplicatedCount counts the ranges, the system range included, that would survive fewer failures than with all their replicas.
 	UnderReplicatedCount int
-	// LaggingCount counts the ranges with a voter that is suspected or far behind.
+	// LaggingCount counts the ranges with a voter that is suspected or far behind, unless only a restart can end that.
 	LaggingCount int
 	// OutOfSpaceCount counts the ranges with a replica that is behind on a node at its disk limit. It may be unable to help form a majority.
 	OutOfSpaceCount int
@@ -126,7 +127,7 @@ func GetStatus(r *router.Router, deadline time.Time) (*Status, error) {
 		if slices.ContainsFunc(info.Stats.LaggingNodes, isOutOfSpace) {
 			status.OutOfSpaceCount++
 		}
-		if info.hasLaggingVoter() {
+		if info.hasLaggingVoter() && !control.IsLagAwaitingRestart(&info.Descriptor, info.Stats.LaggingNodes, s.getNodeLoad) {
 			status.LaggingCount++
 		}
 		if info.isUnderReplicated(replicaCount, s.countLiveNodes) {
@@ -134,6 +135,14 @@ func GetStatus(r *router.Router, deadline time.Time) (*Status, error) {
 		}
 	}
 	return status, nil
+}
+
+// getNodeLoad returns nil for a node that has not answered.
+func (s *survey) getNodeLoad(id keyspace.NodeID) *nodeapi.NodeLoad {
+	if description := s.descriptions[id]; description != nil {
+		return &description.Load
+	}
+	return nil
 }
 
 func (s *survey) countLiveNodes(nodeIDs []keyspace.NodeID) int {

@@ -11,6 +11,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/storage/diskbudget"
 )
 
 const (
@@ -67,7 +68,11 @@ func (m *Manager) reachesMostRanges(silentIDs []keyspace.NodeID) bool {
 	return 2*reachedCount > replicaCount
 }
 
-func (m *Manager) isCatchingUp() bool { return !m.isCaughtUp.Load() || m.isRepairingTables.Load() }
+// isCatchingUp leaves the lag of a node that stays full to the coordinator, which knows whether waiting can end it.
+func (m *Manager) isCatchingUp() bool {
+	staysFull := m.disk.GetState() >= diskbudget.AtLimit && !m.disk.IsFreeingSpace()
+	return !m.isCaughtUp.Load() && !staysFull || m.isRepairingTables.Load()
+}
 
 func (m *Manager) listPeerIDs() []keyspace.NodeID {
 	m.mutex.Lock()

@@ -148,7 +148,7 @@ type NodeLoad struct {
 	IsDiskStalled bool  `cbor:"8,keyasint"`
 	// IsFreeingSpace is set while uploads reduce the backlog of a node under disk pressure.
 	IsFreeingSpace bool `cbor:"61,keyasint,omitempty"`
-	// IsBucketMisconfigured is set, in reports, while the bucket keeps rejecting the node's credentials or other settings.
+	// IsBucketMisconfigured is set, in reports and descriptions, while the bucket keeps rejecting the node's credentials or other settings.
 	IsBucketMisconfigured bool `cbor:"71,keyasint,omitempty"`
 	// IsLeaving is set once the node has begun to shut down.
 	IsLeaving bool `cbor:"9,keyasint"`
