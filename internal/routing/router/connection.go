@@ -99,6 +99,10 @@ type connection struct {
 	sequence    uint64
 	// late holds the result of removeLateOperations until the next tick.
 	late []*Operation
+	// isRedirected is set from a redirect until the queues are empty. Their operations may have the same outdated route.
+	isRedirected bool
+	// misrouted holds the operations that removeLateOperations has found to belong to another node. Only the sender uses it.
+	misrouted []*Operation
 
 	// canCompactPuts and canReadImportFields come from the handshake. frameContext belongs to the frame that is being encoded.
 	canCompactPuts      bool

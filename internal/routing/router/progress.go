@@ -88,7 +88,8 @@ func (c *connection) renewDeadline(operation *Operation) {
 }
 
 // removeLateOperations keeps the requests of a backlog that would end without an answer out of the next frame.
-// A queue that outlasts the timeout would otherwise send only those. It requires the mutex.
+// A queue that outlasts the timeout would otherwise send only those. It also removes those that would only be redirected.
+// It requires the mutex.
 func (c *connection) removeLateOperations(now time.Time) {
 	for class := firstDataClass; class < classCount; class++ {
 		queue, progress := c.queued[class], &c.progress[class]
@@ -105,7 +106,9 @@ func (c *connection) removeLateOperations(now time.Time) {
 			if c.renewDeadline(operation); !c.throttles[class].isExempt(operation, c.tick) {
 				neededTime = max(answerTime, operation.attempts.answerTime)
 			}
-			if operation.Deadline.IsZero() || operation.attempts.isAmbiguous || operation.Deadline.Sub(now) > neededTime {
+			if c.isRedirected && !c.refreshRoute(operation) {
+				c.misrouted = append(c.misrouted, operation)
+			} else if operation.Deadline.IsZero() || operation.attempts.isAmbiguous || operation.Deadline.Sub(now) > neededTime {
 				queue[keptCount] = operation
 				keptCount++
 			} else {
@@ -123,6 +126,7 @@ func (c *connection) removeLateOperations(now time.Time) {
 // It requires the mutex.
 func (c *connection) tickProgress() {
 	c.markEmptyQueues()
+	c.isRedirected = c.isRedirected && !c.queued.isEmpty()
 	for class := firstDataClass; class < classCount; class++ {
 		p := &c.progress[class]
 		if c.tick >= max(p.intervalEndTick, p.emptyTick)+backlogTicks && c.isAtWriteLimit(class) {

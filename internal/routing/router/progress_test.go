@@ -132,3 +132,31 @@ func TestStoppedRenewalsEndAMovingQueue(t *testing.T) {
 		}
 	})
 }
+
+func TestBacklogFollowsSplit(t *testing.T) {
+	const putCount, timeout = 100_000, 30 * time.Second
+	for _, leader := range []keyspace.NodeID{1, 2} {
+		runSimulated(t, func(f *simulatedFixture) {
+			f.requireStatus(newGet("k"), kv.StatusNotFound)
+			idleTime, attemptCount, results := f.Now(), 0, putResults{pendingCount: putCount, statusCounts: map[kv.Status]int{}}
+			f.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+				attemptCount++
+				delay := max(0, idleTime.Sub(f.Now())) + 500*time.Microsecond
+				idleTime = f.Now().Add(delay)
+				f.runAfter(delay, func() { call.Complete(serve()) })
+			})
+			completer := CompleterFunc(func(operation *Operation) {
+				results.pendingCount--
+				results.statusCounts[operation.Response.Status]++
+			})
+			for index := range putCount {
+				f.router.Submit(&Operation{Request: newPut(fmt.Sprint("n", index), "v"), Deadline: f.Now().Add(timeout), Renewal: &DeadlineRenewal{Timeout: timeout}, Completer: completer})
+			}
+			f.Sleep(5 * time.Second)
+			f.SplitRange("m", leader)
+			if f.waitForResults(&results); results.statusCounts[kv.StatusOK] != putCount || attemptCount > putCount+maxWriteLimit {
+				t.Errorf("leader %d: results %v after %d attempts, expected only successes after at most %d", leader, results.statusCounts, attemptCount, putCount+maxWriteLimit)
+			}
+		})
+	}
+}

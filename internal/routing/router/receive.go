@@ -126,6 +126,8 @@ func (c *connection) matchAnswers(answers []answer, nodeStamp kv.DeduplicationTi
 			answered := *s
 			if chunk[i].response.Status <= kv.StatusConditionFailed {
 				c.progress[answered.class].recordAnswer(&answered, c.tick, now)
+			} else if status := chunk[i].response.Status; status == kv.StatusWrongRange || status == kv.StatusNotLeader {
+				c.isRedirected = true
 			}
 			if chunk[i].operation = c.inFlight.removeOperation(answered.tag); c.throttles[answered.class].isActive() || chunk[i].response.Status == kv.StatusRetry {
 				c.adjustWindow(&answered, &chunk[i].response)

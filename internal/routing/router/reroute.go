@@ -138,3 +138,17 @@ func (c *connection) rerouteOperations() {
 	c.sendable.Notify()
 	c.redispatchOperations(operations, c.address+": the node no longer leads the range")
 }
+
+// refreshRoute gives a queued operation the current ID of its range. It returns false if that range has got a leader elsewhere.
+func (c *connection) refreshRoute(operation *Operation) bool {
+	if operation.isRelayed || operation.isAddressed() {
+		return true
+	}
+	request := &operation.Request
+	route := c.router.directory.FindForRequest(request)
+	if route == nil || route.Descriptor.ID == request.RangeID && route.Term <= operation.attempts.routeTerm {
+		return true
+	}
+	request.RangeID, request.BypassedLeader, operation.attempts.routeTerm = route.Descriptor.ID, 0, route.Term
+	return route.Leader == 0 || c.isLeaderOf(route)
+}

@@ -26,6 +26,10 @@ func (c *connection) sendRequests() error {
 	c.router.scheduler.Go(func() { c.closeWithError(c.receiveResponses(stream)) })
 	for !c.hasFailed.Load() {
 		frame, sendTime := c.takeFrame()
+		if len(c.misrouted) > 0 {
+			c.redispatchOperations(c.misrouted, c.address+": the node no longer leads the range")
+			c.misrouted = nil
+		}
 		if frame == nil {
 			c.sendable.Wait(sendTime)
 		} else if err := c.sendFrame(stream, frame, sendTime); err != nil {
