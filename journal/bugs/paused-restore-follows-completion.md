@@ -10,6 +10,9 @@
 
 **Cost.** One read of the system state for each split, and one more entry in the system range.
 
-**Open.** A split that has passed its check depends only on the range's epoch. It still takes effect if that is unchanged, as after `restore --abort`. It changes no value. A fix needs a condition in the split's log entry, such as `RecoveryCount`, and a fence of all ranges at the end.
+**Second fix.** A split that had passed its check depended only on the range's epoch, so it took effect after `restore --abort`. Its request now names the restore.
+Under the mutex of the proposal, the leader refuses it if its system state has a later restore sequence, or if the range has logged a later end of a restore.
+A leader that knows neither has an active fence and serves nothing, so the split precedes the range's return to service in its log. The abort waits for every node that answers.
+A condition in the log entry would add nothing without a fence of all ranges, which would make an abort need every range's majority. A leader of release 0.4 ignores the field.
 
-**Tests.** `TestCheckedChangeDoesNotFollowCompletedRestore`, `TestPausedRestoreAddsNoBoundaryAfterItsRepetition` and `TestKnownIssueCheckedSplitFollowsAbortedRestore` in internal/operations/recovery.
+**Tests.** `TestCheckedChangeDoesNotFollowCompletedRestore`, `TestPausedRestoreAddsNoBoundaryAfterItsRepetition` and `TestCheckedSplitDoesNotFollowAbortedRestore` in internal/operations/recovery.

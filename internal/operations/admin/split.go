@@ -13,6 +13,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/fencing"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
 
@@ -29,8 +30,17 @@ const (
 )
 
 // SplitKeys makes every key a boundary that automatic merges keep. If many keys lie in one empty range, it also spreads the new ranges over the cluster.
-// It checks conditions before each split, once it has read the epoch that the split depends on.
-func SplitKeys(r *router.Router, keys []keyspace.Key, deadline time.Time, conditions ...fencing.Condition) error {
+func SplitKeys(r *router.Router, keys []keyspace.Key, deadline time.Time) error {
+	return splitKeys(r, keys, deadline, nodeapi.RestoreCondition{})
+}
+
+// SplitKeysForRestore is SplitKeys for the restore in state, after whose end no range accepts these splits.
+// It calls checkCurrent before each split, once it has read the epoch that the split depends on.
+func SplitKeysForRestore(r *router.Router, keys []keyspace.Key, deadline time.Time, state *system.State, checkCurrent fencing.Condition) error {
+	return splitKeys(r, keys, deadline, nodeapi.RestoreCondition{Sequence: state.Restore.Sequence, SystemVersion: state.Version}, checkCurrent)
+}
+
+func splitKeys(r *router.Router, keys []keyspace.Key, deadline time.Time, restore nodeapi.RestoreCondition, conditions ...fencing.Condition) error {
 	for _, key := range keys {
 		if err := ValidateBoundary(key); err != nil {
 			return err
@@ -38,7 +48,7 @@ func SplitKeys(r *router.Router, keys []keyspace.Key, deadline time.Time, condit
 	}
 	s := &splitter{
 		router: r, deadline: deadline, keys: slices.Compact(slices.Sorted(slices.Values(keys))),
-		slots: sched.NewSemaphore(r.GetScheduler(), splitConcurrency), conditions: conditions,
+		slots: sched.NewSemaphore(r.GetScheduler(), splitConcurrency), conditions: conditions, restore: restore,
 	}
 	if s.stripes = s.requestStripes(); len(s.stripes) == 0 {
 		return s.bisectKeys(s.keys)
@@ -57,6 +67,7 @@ type splitter struct {
 	slots    *sched.Semaphore
 	// conditions are checked before each split.
 	conditions []fencing.Condition
+	restore    nodeapi.RestoreCondition
 	// Segment i belongs on the nodes stripes[i%len(stripes)].
 	stripes      [][]keyspace.NodeID
 	segmentCount int
@@ -143,7 +154,7 @@ func (s *splitter) splitAt(key keyspace.Key) error {
 		if err := fencing.CheckConditions(s.conditions); err != nil {
 			return err
 		}
-		request := nodeapi.SplitRequest{IsManual: true, Epoch: route.Descriptor.Epoch}
+		request := nodeapi.SplitRequest{IsManual: true, Epoch: route.Descriptor.Epoch, Restore: s.restore}
 		if _, err := router.CallRange(s.router, nodeapi.SplitRange, key, request, s.deadline); kv.GetStatus(err) != kv.StatusConditionFailed {
 			return err
 		}

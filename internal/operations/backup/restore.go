@@ -234,7 +234,7 @@ func (s *restorer) splitRanges() error {
 	for _, r := range s.ranges[1:] {
 		keys = append(keys, s.state.KeyGroups.AlignBoundary(r.Span.Start))
 	}
-	return admin.SplitKeys(s.router, keys, s.Deadline, s.checkCurrent)
+	return admin.SplitKeysForRestore(s.router, keys, s.Deadline, s.state, s.checkCurrent)
 }
 
 // getTargetID returns the ID of an object's copy. It stays the same until the restore ends, unless `recover range` raises the epoch.

@@ -238,7 +238,7 @@ func (c *Client) loadCluster(
 	for _, entry := range summary.Entries[1:] {
 		boundaries = append(boundaries, state.KeyGroups.AlignBoundary(entry.Span.Start))
 	}
-	if err := admin.SplitKeys(c.Router, boundaries, c.Deadline, c.newUnchangedCondition(state)); err != nil {
+	if err := admin.SplitKeysForRestore(c.Router, boundaries, c.Deadline, state, c.newUnchangedCondition(state)); err != nil {
 		return nil, err
 	}
 	request := loadRequest{Pin: state.Recovery.Pin, Point: summary.Point, SetsBoundary: true}

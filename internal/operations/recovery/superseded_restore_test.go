@@ -100,21 +100,16 @@ func TestPausedRestoreAddsNoBoundaryAfterItsRepetition(t *testing.T) {
 	}
 }
 
-func TestKnownIssueCheckedSplitFollowsAbortedRestore(t *testing.T) {
-	nodetest.RunKnownIssue(t, newRangeOptions(3), "a range splits after the abort", func(source *nodetest.Cluster, isChecked bool) bool {
+func TestCheckedSplitDoesNotFollowAbortedRestore(t *testing.T) {
+	nodetest.Run(t, newRangeOptions(3), func(source *nodetest.Cluster) {
 		c, commands := prepareRestore(t, source)
-		method := "control.set_restore"
-		if isChecked {
-			method = nodeapi.SplitRange.Name
-		}
-		err := commands["restore"](newPausingRouter(t, c, method, func() {
+		err := commands["restore"](newPausingRouter(t, c, nodeapi.SplitRange.Name, func() {
 			_, err := backup.AbortRestore(c.Router, c.GetDeadline())
 			c.RequireNoError(err)
 		}))
-		if err == nil {
-			t.Error("the aborted restore has succeeded")
+		if hasBoundary := hasRestoredBoundary(c); err == nil || !strings.Contains(err.Error(), "another command") || hasBoundary {
+			t.Errorf("the paused command gave error %v and hasBoundary %t, expected that it is superseded and false", err, hasBoundary)
 		}
-		return hasRestoredBoundary(c)
 	})
 }
 

@@ -75,8 +75,7 @@ func (s *hostedReplica) splitRange(target nodeapi.RangeTarget, request nodeapi.S
 		return done, kv.NewError(kv.StatusConditionFailed, "range %d has epoch %d, not %d", s.rangeID, descriptor.Epoch, request.Epoch)
 	case isBoundary:
 		// A boundary that is already manual needs the entry too, against the delayed attempt of an earlier merge.
-		_, err = s.commitCommand(rangestate.Command{SetManualBoundary: &rangestate.SetManualBoundary{IsManual: true, FencesMerges: true}})
-		return done, err
+		return done, s.commitDuringRestore(request.Restore, rangestate.Command{SetManualBoundary: &rangestate.SetManualBoundary{IsManual: true, FencesMerges: true}})
 	}
 	// Nothing reserves space for the checkpoint of the new range.
 	if m := s.worker.manager; m.getHealth().Disk == diskbudget.Full {
@@ -97,7 +96,7 @@ func (s *hostedReplica) splitRange(target nodeapi.RangeTarget, request nodeapi.S
 	}
 	childID, err := s.worker.manager.takeRangeID()
 	if err == nil {
-		_, err = s.commitCommand(rangestate.Command{Split: &rangestate.Split{
+		err = s.commitDuringRestore(request.Restore, rangestate.Command{Split: &rangestate.Split{
 			Epoch: cmp.Or(request.Epoch, state.Descriptor.Epoch), Key: target.Key, ChildID: childID, IsManual: request.IsManual,
 			ChildGroupID: s.worker.manager.generateGroupID(),
 		}})

@@ -6,6 +6,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/settings"
 	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replication/system"
 )
 
 // Range methods. Each returns when its change has taken effect, and succeeds at once if it already has.
@@ -46,6 +47,14 @@ type SplitRequest struct {
 	Reason string `cbor:"2,keyasint,omitempty"`
 	// Epoch, unless zero, is the expected epoch of the range that owns the routing key.
 	Epoch keyspace.Epoch `cbor:"3,keyasint,omitempty"`
+	// Restore is set by a restore. Release 0.4 ignores it.
+	Restore RestoreCondition `cbor:"4,keyasint,omitzero"`
+}
+
+// RestoreCondition names a restore that was in progress at SystemVersion. The zero value always holds.
+type RestoreCondition struct {
+	Sequence      uint64         `cbor:"1,keyasint"`
+	SystemVersion system.Version `cbor:"2,keyasint"`
 }
 
 // MergeRequest is the request of MergeRange. Both ranges must already be on the same nodes.
