@@ -66,6 +66,14 @@ func (s *hostedReplica) tryBoundaryChange(change *replica.BoundaryChange) error 
 		return nil
 	}
 	defer job.view.Release()
+	// The snapshot that makes a replica enclosing holds its checkpoint lock.
+	dropsChild := change.Result.Child != nil && m.spans.isEnclosing(s)
+	if dropsChild {
+		// The replicas inside its span need not hold all keys of the child (I15).
+		if err := m.detachCopy(s.rangeID); err != nil {
+			return err
+		}
+	}
 	closeFile, err := m.writeMemtables([]*checkpointJob{job}, m.newUrgentYielder())
 	if err != nil {
 		return err
@@ -74,16 +82,19 @@ func (s *hostedReplica) tryBoundaryChange(change *replica.BoundaryChange) error 
 	if change.Result.NeedsRight {
 		m.applyMerge(job, change)
 	} else {
-		m.applySplit(job, change)
+		m.applySplit(job, change, dropsChild)
 	}
 	return nil
 }
 
-func (m *Manager) applySplit(parent *checkpointJob, change *replica.BoundaryChange) {
+func (m *Manager) applySplit(parent *checkpointJob, change *replica.BoundaryChange, dropsChild bool) {
 	parentState, childState := change.Result.State, change.Result.Child
 	jobs := []*checkpointJob{parent}
 	entries := []spanEntry{{span: parentState.Descriptor.Span, hostedReplica: parent.hostedReplica}}
-	child := m.beginChildCheckpoint(childState)
+	var child *checkpointJob
+	if !dropsChild {
+		child = m.beginChildCheckpoint(childState)
+	}
 	if child != nil {
 		defer child.hostedReplica.releaseCheckpointLock()
 		defer child.view.Release()

@@ -91,10 +91,12 @@ func (s *hostedReplica) receiveSnapshot(offer *raftSnapshotOffer) error {
 		return err
 	}
 	overlapped := m.spans.listOverlapping(offer.State.Descriptor.Span, s)
-	if err := cmp.Or(m.checkAbsorbable(overlapped, offer), m.checkReplaceable(offer)); err != nil {
+	offer.enclosing = m.listEnclosing(overlapped, offer)
+	replaced := listReplaced(overlapped, offer)
+	if err := cmp.Or(m.checkAbsorbable(replaced, offer), m.checkReplaceable(offer)); err != nil {
 		return err
 	}
-	for _, other := range overlapped {
+	for _, other := range replaced {
 		// A recovery makes its offers locally, and only after it has read what they replace.
 		if offer.From == m.NodeID {
 			break
@@ -252,17 +254,18 @@ func (s *hostedReplica) commitSnapshot(offer *raftSnapshotOffer, hot replicareco
 		return errors.New("another snapshot of the same keys is being installed")
 	}
 	defer m.spans.releaseSpan(span)
-	absorbed := m.spans.listOverlapping(span, s)
-	for _, other := range absorbed {
+	overlapped := m.spans.listOverlapping(span, s)
+	for _, other := range overlapped {
 		if !other.checkpointLock.Acquire(1, m.getDeadline(stepTimeout)) {
 			return fmt.Errorf("the overlapped replica of range %d is busy", other.rangeID)
 		}
 		defer other.releaseCheckpointLock()
 	}
 	// A split can have completed before the last checkpoint lock was acquired.
-	if !slices.Equal(absorbed, m.spans.listOverlapping(span, s)) {
+	if !slices.Equal(overlapped, m.spans.listOverlapping(span, s)) {
 		return errors.New("the overlapped replicas changed")
 	}
+	absorbed := listReplaced(overlapped, offer)
 	if err := m.checkAbsorbable(absorbed, offer); err != nil {
 		return err
 	}

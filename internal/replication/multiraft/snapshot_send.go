@@ -75,6 +75,8 @@ type raftSnapshotOffer struct {
 
 	// base is set by a receiver that keeps some of its tables.
 	base *snapshotBase
+	// enclosing is the receiver's result of listEnclosing.
+	enclosing []*hostedReplica
 }
 
 type snapshotResult struct {
