@@ -14,4 +14,7 @@ A, B and D then have the same disks as in a harmless execution. This is [the pai
 
 **Considered.** Confirming A if its own disk has applied the joint configuration. E's pre-vote can precede that, and its vote request and the response carry no commit index, so step 2 remains possible.
 
+A new election rule, by which A refuses a candidate that has not applied the joint configuration, would exclude step 2 only for a disk whose own contents are trusted as a promise. That is a further kind of evidence about disks.
+It would also help only between the commits of the joint and the final configuration, which is one round trip. During the copy, which is nearly all of a repair, the voters are A, B and E, and the wait is the deliberate `MajorityWaitsAfterPowerLoss`. So no safe fix exists within the present evidence.
+
 **Test.** `TestKnownIssueRepairWaitsAfterPowerLoss` in internal/server/node.

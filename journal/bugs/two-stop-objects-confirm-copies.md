@@ -16,13 +16,12 @@ So the last start has exactly the inputs of a run in which D and E stayed stoppe
 The first was declined at first, since it stops a connected majority that restored nothing. A wait is now preferred to a loss.
 
 **Fix.** A heartbeat says whether a stop object may confirm a copy of its sender. A node that may have one too discounts one such witness, and abstains if the two copies and the voters that missed its boot are a quorum.
-Two nodes must be a minority for that, so ranges of three or four voters are unchanged. The flag is not saved: after a restart, a peer counts as flagged until its first heartbeat.
+Two nodes must be a minority for that, so ranges of three or four voters are unchanged.
 
 **Rejected.** Flagging the record of a former machine too. That mark is permanent after a power loss. A node that lost power while one voter was dead would abstain until its repair, so five replicas would survive no second failure, even with a healthy bucket. Two former machines have [their own fix](two-former-machines-confirm-copies.md).
 
 **Cost.** Four of five wait for the bucket, the fifth or `node confirm-disk`, if two of them have not reached the bucket since a clean stop or a reboot. Release 0.3 ignores the flag and sends none, so both nodes must run 0.4.
 
-**Open.** Since the flag is not saved, a crash makes an absent witness count as flagged, and three of five that were serving wait (`TestKnownIssueCrashDiscountsAbsentWitness`). Setting the flag for every peer at the start ended that wait in an experiment, which confirms the cause but is unsafe.
-A safe fix would save, for each peer, the last boot that it recorded without a stop object. That is a new stored field of the disk evidence, so it was not added.
+A crash then [discounted an absent witness](crash-discounts-absent-witness.md).
 
 **Tests.** `TestTwoStopObjectsLoseNoWrite`, which fails without the fix, `TestAbstentionForTwoStopObjectsEnds` and `TestFiveRebootedNodesServeInBucketOutage` in internal/server/node.

@@ -48,7 +48,7 @@ func FindReplacedBoot(
 	state, _ := decodeSavedState(saved)
 	for _, peer := range state.Peers {
 		seen := peer.Witnessed.Boot
-		if seen.Number == 0 {
+		if seen.Number == 0 || peer.IsSettled {
 			continue
 		}
 		if isCopied, err := isCopiedMember(peer.ID); err != nil {

@@ -66,6 +66,8 @@ type heartbeat struct {
 	IsWitnessedProvisional bool `cbor:"31,keyasint,omitempty"`
 	// Abandoned is the only field of the answer to a provisional record that a confirmed disk with a lease lacks.
 	Abandoned position `cbor:"32,keyasint,omitzero"`
+	// HasLease is the result of Options.HasLease. Release 0.4 ignores it.
+	HasLease bool `cbor:"33,keyasint,omitempty"`
 	// MayHaveFormerMachine is set while a former machine may confirm a copy of the sender's disk, and the receiver is no witness
 	// against that copy. Release 0.3 ignores it.
 	MayHaveFormerMachine bool `cbor:"27,keyasint,omitempty"`

@@ -126,7 +126,7 @@ func (m *Manager) buildHeartbeat(peer *peerState, addresses ...string) outgoingH
 		Tick: m.tick, Address: m.options.Address, NeedsHeartbeats: m.needsHeartbeats(peer), EchoedTick: peer.receivedTick,
 		Witnessed: peer.witnessed, IsWitnessSaved: peer.savedBoot == peer.witnessed.Boot, Verified: peer.verified,
 		IsWitnessedProvisional: peer.isProvisional,
-		Timestamps:             peer.link.buildTimestamps(m.options.Scheduler.Now(), m.getMaxHoldTime()), MayHaveStopObject: m.mayHaveStopObject.Load(),
+		Timestamps:             peer.link.buildTimestamps(m.options.Scheduler.Now(), m.getMaxHoldTime()), MayHaveStopObject: m.afterStopNumber.Load() != 0,
 		MayHaveFormerMachine: !m.isWitnessOfMove(peer),
 	}}
 }
@@ -135,7 +135,7 @@ func (m *Manager) sendHeartbeats(heartbeats ...outgoingHeartbeat) {
 	for _, outgoing := range heartbeats {
 		outgoing.message.Health, outgoing.message.SendDelay = m.options.GetHealth(), m.GetSendDelay(outgoing.to)
 		outgoing.message.LogicalTime = m.options.Scheduler.GetLogicalClock().GetTime(m.options.Scheduler.Now()).UnixNano()
-		outgoing.message.IsProvisional = m.isProvisional()
+		outgoing.message.IsProvisional, outgoing.message.HasLease = m.isProvisional(), m.hasLease()
 		payload := codec.Marshal(&outgoing.message)
 		for _, address := range outgoing.addresses {
 			m.sendFrame(frameHeartbeat, outgoing.to, address, payload)
@@ -151,7 +151,8 @@ func (m *Manager) handleHeartbeat(header frameHeader, message *heartbeat) {
 		m.retireNode(err)
 		return
 	}
-	isProvisional := message.IsProvisional && m.isProvisional()
+	isWitnessProvisional := m.isProvisional()
+	isProvisional := message.IsProvisional && isWitnessProvisional
 	m.mutex.Lock()
 	peer := m.ensurePeer(header.from)
 	peer.verified = message.Witnessed
@@ -159,7 +160,7 @@ func (m *Manager) handleHeartbeat(header frameHeader, message *heartbeat) {
 	isProvisional = isProvisional && (peer.isProvisional || header.position.Boot != peer.witnessed.Boot)
 	isAdopted := m.recordPosition(peer, header.position, message.Verified)
 	if isAdopted {
-		peer.isProvisional = isProvisional
+		peer.isProvisional, peer.isSettled = isProvisional, peer.isSettled || !isWitnessProvisional || message.HasLease
 		m.recordHeartbeat(peer, message)
 	} else if header.position.Boot.Number > peer.witnessed.Boot.Number {
 		peer.isRestarting = true

@@ -43,8 +43,8 @@ type Manager struct {
 	minWitnessedNumber atomic.Uint32
 	// isConfirmedByMachine and isConfirmedByShutdown are set if only that record has confirmed the disk.
 	isConfirmedByMachine, isConfirmedByShutdown atomic.Bool
-	// mayHaveStopObject is set while staleRecords.AfterStop is.
-	mayHaveStopObject atomic.Bool
+	// afterStopNumber is staleRecords.AfterStop.
+	afterStopNumber atomic.Uint32
 	// hasSavedLoss follows hasAcceptedLoss, once bootOutcome.AcceptedLossTime is durable.
 	hasAcceptedLoss, hasSavedLoss atomic.Bool
 	earlierLossTime               time.Time
@@ -94,8 +94,8 @@ type peerState struct {
 	hasConfirmed atomic.Bool
 	// knownBootNumber is this node's last boot that the peer has durably recorded.
 	knownBootNumber atomic.Uint32
-	// hasPermanentRecord is set once the peer has recorded this boot, and no stop object confirms a copy of its disk that has not.
-	hasPermanentRecord atomic.Bool
+	// permanentBootNumber is this node's last boot that the peer has recorded, as has each copy of its disk that a stop object confirms.
+	permanentBootNumber atomic.Uint32
 	// hasMovedConcurrently is set once the peer has recorded this boot, if recordWitness did not raise knownBootNumber.
 	hasMovedConcurrently atomic.Bool
 
@@ -171,7 +171,9 @@ func newManager(options Options, saved *savedState) *Manager {
 			peer.savedAddress = record.Address
 		}
 		peer.witnessed, peer.savedBoot, peer.isProvisional = record.Witnessed, record.Witnessed.Boot, record.IsProvisional
+		peer.isSettled = record.IsSettled
 		peer.knownBootNumber.Store(record.KnownBootNumber)
+		peer.permanentBootNumber.Store(record.PermanentBootNumber)
 		table.byID[peer.id], table.sorted = peer, append(table.sorted, peer)
 	}
 	m.peers.Store(table)

@@ -10,11 +10,16 @@ import (
 // A record is provisional while the witness and the recorded boot have both moved, and neither has held a lease since.
 // The move may be abandoned, and the node may then continue on another directory, so the record retires no node (I14).
 // That boot may have voted, so the record still blocks the confirmation of a disk that lacks it, while the witness runs.
+//
+// A record is settled once the recorded boot has held a lease, or has met the witness outside such a move of the witness.
+// Whatever replaces that boot is then a rollback, so the record is no sign that the witness is an abandoned copy.
 
 // isProvisional reports whether this boot belongs to a move that may still be abandoned.
 func (m *Manager) isProvisional() bool {
 	return m.options.IsProvisional != nil && m.options.IsProvisional()
 }
+
+func (m *Manager) hasLease() bool { return m.options.HasLease != nil && m.options.HasLease() }
 
 // handleProvisionalConflict takes a heartbeat with a provisional record that this disk lacks. The peer adopts no boot
 // of this disk, so the two exchange no messages.
@@ -26,7 +31,7 @@ func (m *Manager) handleProvisionalConflict(header frameHeader, message *heartbe
 		m.contradiction.Store(&contradiction{reason: reason, expiryTick: m.tick + trafficTimeouts*m.timeoutTicks})
 	}
 	m.mutex.Unlock()
-	if isConfirmed && m.options.HasLease != nil && m.options.HasLease() {
+	if isConfirmed && m.hasLease() {
 		m.sendFrame(frameHeartbeat, header.from, message.Address, codec.Marshal(heartbeat{Abandoned: message.Witnessed}))
 	}
 }

@@ -28,7 +28,7 @@ func (m *Manager) updateStaleRecords(update func(*staleRecords)) {
 	previous := m.staleRecords
 	if update(&m.staleRecords); m.staleRecords != previous {
 		m.minWitnessedNumber.Store(max(m.staleRecords.AfterStop, m.staleRecords.AfterMove))
-		m.mayHaveStopObject.Store(m.staleRecords.AfterStop != 0)
+		m.afterStopNumber.Store(m.staleRecords.AfterStop)
 		m.saveSignal.Notify()
 	}
 }
@@ -103,7 +103,7 @@ func (m *Manager) isWitnessOfMove(peer *peerState) bool {
 // knownBootNumber, which preserves that state across restarts, until all peers of one of them have seen its move.
 func (m *Manager) recordWitness(peer *peerState, message *heartbeat) {
 	if !message.MayHaveStopObject {
-		peer.hasPermanentRecord.Store(true)
+		peer.permanentBootNumber.Store(m.boot.Number)
 	}
 	hasMissedMove := func(other *peerState) bool {
 		return other != peer && other.sharesRange && !other.hasSavedBoot && !m.isWitnessOfMove(other)
@@ -143,10 +143,10 @@ func (m *Manager) acceptsStaleCopy(member keyspace.Replica) bool {
 }
 
 // MayBothHaveStaleRecords reports whether stop objects or former machines may confirm an earlier copy of this disk,
-// and a copy of the peer's that lacks its record of this boot.
+// and a copy of the peer's that lacks its record of a later boot.
 func (m *Manager) MayBothHaveStaleRecords(peerID keyspace.NodeID) bool {
 	peer := m.findPeer(peerID)
-	return peer != nil && (m.mayHaveStopObject.Load() && !peer.hasPermanentRecord.Load() ||
+	return peer != nil && (peer.permanentBootNumber.Load() < m.afterStopNumber.Load() ||
 		peer.hasMovedConcurrently.Load() && peer.knownBootNumber.Load() < m.boot.Number)
 }
 

@@ -21,6 +21,8 @@ type witness struct {
 	witnessed position
 	// isProvisional describes witnessed (provisional.go).
 	isProvisional bool
+	// isSettled is set if no abandoned move can have caused witnessed (provisional.go).
+	isSettled bool
 	// savedBoot is the boot of the durable record.
 	savedBoot boot
 	// published is the record last written to the bucket.
@@ -40,6 +42,7 @@ func (m *Manager) recordPosition(peer *peerState, current, verified position) bo
 		return false
 	}
 	peer.witnessed, peer.receivedTick, peer.isRestarting, peer.isProvisional = current, 0, false, false
+	peer.isSettled = false
 	if previous != (position{}) {
 		m.queueEvent(peer.id, Restarted)
 	}
@@ -88,7 +91,7 @@ func (m *Manager) captureState() savedState {
 		address := m.GetAddress(peer.id)
 		state.Peers = append(state.Peers, savedPeer{
 			ID: peer.id, Address: address, Witnessed: peer.witnessed, SharesRange: peer.sharesRange, KnownBootNumber: peer.knownBootNumber.Load(),
-			IsProvisional: peer.isProvisional,
+			IsProvisional: peer.isProvisional, IsSettled: peer.isSettled, PermanentBootNumber: peer.permanentBootNumber.Load(),
 		})
 	}
 	return state
