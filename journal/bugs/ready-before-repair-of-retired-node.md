@@ -12,4 +12,4 @@
 
 **A second case**, with kept logs. The fault test gave a range a fourth voter and wiped that node at once. Three live voters counted as enough, so the cluster was ready, and the next fault took the range's majority.
 A range now also counts as under-replicated if its surplus voters raise the majority so far that it survives fewer failures (`TestRangeWithSurplusVotersIsUnderReplicatedIfItSurvivesFewerFailures`).
-The repair was late because its plan kept the dead node, and was retried for 20 s. That is unchanged.
+The repair was late because [its plan kept the dead node](repair-plan-keeps-dead-node.md).

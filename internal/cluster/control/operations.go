@@ -101,7 +101,24 @@ func (c *coordinator) moveRange(descriptor *keyspace.Descriptor, nodes []keyspac
 				return fmt.Errorf("node %d can no longer receive the replica", id)
 			}
 		}
+		if err := c.checkReduction(descriptor, nodes); err != nil {
+			return err
+		}
 	}
+}
+
+// checkReduction fails for a move to fewer nodes that keeps one that is down, and removes a live one. Its leader refuses that.
+func (c *coordinator) checkReduction(descriptor *keyspace.Descriptor, nodes []keyspace.NodeID) error {
+	isDown := func(id keyspace.NodeID) bool {
+		node, _ := c.findMember(id)
+		return !node.IsLive
+	}
+	current := descriptor.ListNodes()
+	removesLiveNode := slices.ContainsFunc(current, func(id keyspace.NodeID) bool { return !slices.Contains(nodes, id) && !isDown(id) })
+	if index := slices.IndexFunc(nodes, isDown); index >= 0 && len(nodes) < len(current) && removesLiveNode {
+		return fmt.Errorf("node %d, which the move keeps, is down", nodes[index])
+	}
+	return nil
 }
 
 func (c *coordinator) canReceiveReplica(id keyspace.NodeID) bool {
