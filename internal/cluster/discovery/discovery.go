@@ -62,11 +62,13 @@ type Service struct {
 
 	mutex sync.Mutex
 	hints map[keyspace.NodeID]hint
+	// refusals holds the last logged refusal of each address.
+	refusals map[string]string
 }
 
 // Start registers the package's method and starts its task.
 func Start(services *nodeapi.Services, options Options) *Service {
-	s := &Service{Services: services, options: options, hints: map[keyspace.NodeID]hint{}}
+	s := &Service{Services: services, options: options, hints: map[keyspace.NodeID]hint{}, refusals: map[string]string{}}
 	nodeapi.RegisterNodeMethod(s.Methods, exchangeHints, s.serveExchange)
 	s.Scheduler.Go(s.runLoop)
 	return s
@@ -121,6 +123,7 @@ func (s *Service) startExchanges() {
 			deadline := s.Scheduler.Now().Add(callTimeout)
 			response, err := router.CallAddress(s.Router, exchangeHints, addresses[index], request, deadline)
 			if err != nil {
+				s.reportRefusal(addresses[index], err)
 				return
 			}
 			if s.mergeHints(response.Hints); response.State != nil {
@@ -128,6 +131,20 @@ func (s *Service) startExchanges() {
 			}
 			s.options.OnChange()
 		})
+	}
+}
+
+// reportRefusal logs, once, that the node at address is in another cluster or has an incompatible release.
+func (s *Service) reportRefusal(address string, err error) {
+	if kv.GetStatus(err) != kv.StatusFailed {
+		return
+	}
+	s.mutex.Lock()
+	isNew := s.refusals[address] != err.Error()
+	s.refusals[address] = err.Error()
+	s.mutex.Unlock()
+	if isNew {
+		s.Logger.Error("another node refuses this one; check --join and --data-dir", "peer_address", address, "error", err)
 	}
 }
 
