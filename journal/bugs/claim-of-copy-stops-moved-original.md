@@ -12,4 +12,7 @@ Found by a model-run test on real processes.
 
 **Cost.** One listing beside the record of the shutdown. After a crash within those seconds and a move, the node still stops and keeps its files: neither the bucket nor the directory then shows which of the two runs was later.
 
+**Why the crash has no safe fix.** Take two executions. In the first, an identical copy stores a claim, and the originals crash before any of them has read it. In the second, the originals crash at the same instant and are copied, and the old directory then starts, stores the claim, and acknowledges a write that its copy lacks.
+The moved directories and the bucket have the same bytes in both, since an identical copy has the old directory's inputs. The node must stop in the second. Listing the claims more often would shorten the interval at the cost of a request for each node, and not close it (`TestKnownIssueClaimOfCopyStopsMoveAfterCrash`).
+
 **Test.** `TestClaimOfIdenticalCopyDoesNotStopImmediateMove`.

@@ -8,4 +8,4 @@
 
 **Fix.** The test also accepts a claim on a later token than the announced one, and now checks in the bucket that the originals store none on that one.
 
-**Review.** A model-run review found the product's behaviour right, and asked for that check of the bucket. It also noted that the test could now pass if only claims stopped the copies. No case that hides the claims was added, so that remains with the simulated tests of `internal/cluster/ownership`.
+**Review.** A model-run review found the product's behaviour right, and asked for that check of the bucket. It also noted that the test could now pass if only claims stopped the copies. On real processes, a deletion of the claims would race with the copies' listings. So `TestTokenAloneStopsCopies` in internal/cluster/ownership has that case in simulated time, on a bucket that stores no claim.

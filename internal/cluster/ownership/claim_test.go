@@ -209,3 +209,28 @@ func TestClaimOfIdenticalCopyDoesNotStopImmediateMove(t *testing.T) {
 func TestKnownIssueClaimOfCopyStopsMoveAfterCrash(t *testing.T) {
 	nodetest.RunKnownIssue(t, nodetest.Options{}, "a moved node exits as a copy", isMoveStoppedByClaim)
 }
+
+// claimlessStore discards the puts of claims.
+type claimlessStore struct{ objstore.Store }
+
+func (s claimlessStore) Put(name string, data []byte, deadline time.Time) error {
+	if strings.Contains(name, "/claim-") {
+		return nil
+	}
+	return s.Store.Put(name, data, deadline)
+}
+
+func TestTokenAloneStopsCopies(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{WrapStore: func(store objstore.Store) objstore.Store { return claimlessStore{store} }}, func(c *nodetest.Cluster) {
+		c.PutValue("value", "hot")
+		c.Sleep(3 * time.Second)
+		killNodes(c, c.Nodes...)
+		copied := c.CopyCluster(nodetest.CopyOptions{IsIsolated: true})
+		startNodes(copied, copied.Nodes...)
+		c.Sleep(5 * time.Second)
+		startNodes(c, c.Nodes...)
+		c.Sleep(30 * time.Second)
+		requireStopped(t, getOwnerName(c), copied.Nodes...)
+		c.RequireContents()
+	})
+}

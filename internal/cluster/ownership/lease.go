@@ -25,6 +25,7 @@ const (
 
 	// The timeout of a renewal doubles while no lease results, so that a slow link or bucket yields one.
 	minRenewalTimeout, maxRenewalTimeout = 2 * time.Second, 8 * time.Second
+	urgentRetryDelay                     = 60 * time.Millisecond
 	// A damaged record without a backup counts as missing after minDamagedFetchCount fetches, which are a tick apart.
 	// A running owner, whose record may show that this disk is old, replaces it sooner.
 	minDamagedFetchCount = takeoverTicks
@@ -152,8 +153,9 @@ func (h *leaseHolder) runLeaderRenewals() {
 // runBucketRenewals is only a fallback, since only the system leader can compare the stored token with the history.
 func (h *leaseHolder) runBucketRenewals() {
 	for scheduler := h.options.Scheduler; ; h.fallbackSignal.Wait(time.Time{}) {
-		for timeout := minRenewalTimeout; h.isLeaderUnreachable.Load(); scheduler.Sleep(tickInterval) {
-			if !h.isRenewalDue() {
+		var pause time.Duration
+		for timeout := minRenewalTimeout; h.isLeaderUnreachable.Load(); scheduler.Sleep(pause) {
+			if pause = tickInterval; !h.isRenewalDue() {
 				continue
 			}
 			startTime := scheduler.Now()
@@ -163,6 +165,8 @@ func (h *leaseHolder) runBucketRenewals() {
 				continue
 			}
 			h.bucketFailure.Store(new(fmt.Errorf("the system range does not answer; owner record: %w", err)))
+			// An attempt that has used its retries has paused between them.
+			pause -= min(scheduler.Now().Sub(startTime).Abs(), pause)
 			if scheduler.Now().Sub(startTime) >= timeout {
 				timeout = min(2*timeout, maxRenewalTimeout)
 			}
@@ -215,10 +219,18 @@ func (h *leaseHolder) renewLeaseFromLeader(timeout time.Duration) error {
 	return nil
 }
 
+// getMaxRetryDelay gives a lease that is about to expire a larger share of a throttled bucket than the other requests.
+func (h *leaseHolder) getMaxRetryDelay(now time.Time) time.Duration {
+	if age := h.leaseStart.getAge(now); age >= leaseDuration/2 && age < leaseDuration {
+		return urgentRetryDelay
+	}
+	return maxRecordRetryDelay
+}
+
 func (h *leaseHolder) renewLeaseFromBucket(timeout time.Duration) error {
 	startTime := h.options.Scheduler.Now()
 	source, state := directSource{&h.options, timeout, timeout}, h.options.GetSystemState()
-	record, err := readRecordOrSubstitute(source, state.ClusterID)
+	record, err := readRecordOrSubstitute(renewalSource{source, h.getMaxRetryDelay(startTime)}, state.ClusterID)
 	switch {
 	case err != nil:
 		return err

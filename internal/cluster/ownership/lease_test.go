@@ -163,3 +163,46 @@ func TestImpairedBucketGrantsLeasesWithoutSystemRange(t *testing.T) {
 		})
 	}
 }
+
+// shortBodyStore ends one body of the owner record early, and then fails its GETs until failsUntil.
+type shortBodyStore struct {
+	objstore.Store
+	state *shortBodyState
+}
+
+type shortBodyState struct {
+	cluster         *nodetest.Cluster
+	failsUntil      time.Time
+	hasEndedEarly   bool
+	backupReadCount int
+}
+
+func (s shortBodyStore) Get(name string, offset, length int64, deadline time.Time) ([]byte, error) {
+	data, err := s.Store.Get(name, offset, length, deadline)
+	switch state := s.state; {
+	case state.cluster == nil:
+	case strings.Contains(name, "/owner-backup"):
+		state.backupReadCount++
+	case !strings.HasSuffix(name, "/owner"):
+	case !state.hasEndedEarly:
+		state.hasEndedEarly, state.failsUntil = true, state.cluster.Now().Add(3*time.Second)
+		return data[:len(data)/2], err
+	case state.cluster.Now().Before(state.failsUntil):
+		return nil, objstore.ErrThrottled
+	}
+	return data, err
+}
+
+func TestOneShortBodyCostsLeaseRenewalNoSubstitute(t *testing.T) {
+	state := new(shortBodyState)
+	nodetest.Run(t, nodetest.Options{WrapStore: func(store objstore.Store) objstore.Store { return shortBodyStore{store, state} }}, func(c *nodetest.Cluster) {
+		// Without a leader, no node renews a claim.
+		c.StopRanges(keyspace.SystemRangeID, keyspace.FirstUserRangeID)
+		c.KillNode(c.FindSystemLeader())
+		c.Sleep(10 * time.Second)
+		state.cluster = c
+		if requireLeases(c, 20*time.Second); !state.hasEndedEarly || state.backupReadCount > 0 {
+			t.Errorf("hasEndedEarly is %t and backupReadCount %d, expected true and 0", state.hasEndedEarly, state.backupReadCount)
+		}
+	})
+}

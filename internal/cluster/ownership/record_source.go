@@ -111,9 +111,13 @@ type directSource struct {
 
 // retryRequest returns the last error of send, which reports whether that error is final.
 func (s directSource) retryRequest(send func(deadline time.Time) (isFinal bool, _ error)) error {
+	return s.retryWithBackoff(maxRecordRetryDelay, send)
+}
+
+func (s directSource) retryWithBackoff(maxDelay time.Duration, send func(deadline time.Time) (isFinal bool, _ error)) error {
 	startTime := s.Scheduler.Now()
 	getElapsed := func() time.Duration { return s.Scheduler.Now().Sub(startTime).Abs() }
-	for delay := minRecordRetryDelay; ; delay = min(2*delay, maxRecordRetryDelay) {
+	for delay := minRecordRetryDelay; ; delay = min(2*delay, maxDelay) {
 		isFinal, err := send(s.Scheduler.Now().Add(s.timeout - getElapsed()))
 		if err == nil || isFinal || errors.Is(err, objstore.ErrNotFound) || getElapsed()+delay >= s.retryDuration {
 			return err
@@ -122,10 +126,31 @@ func (s directSource) retryRequest(send func(deadline time.Time) (isFinal bool, 
 	}
 }
 
-func (s directSource) readObject(name string) (record ownerRecord, _ error) {
-	var damage error
+// readObject reports damage if it got no intact body after a damaged one, since such a bucket is not in an outage.
+func (s directSource) readObject(name string) (ownerRecord, error) {
+	record, damage, err := s.fetchObject(name, maxRecordRetryDelay)
+	if err != nil && damage != nil {
+		return ownerRecord{}, damage
+	}
+	return record, err
+}
+
+// renewalSource reports damage only if the last attempt has found it. A failing bucket can end one body early, and
+// the requests for the substitute would then take the time that remains of a lease.
+type renewalSource struct {
+	directSource
+	maxRetryDelay time.Duration
+}
+
+func (s renewalSource) readObject(name string) (ownerRecord, error) {
+	record, _, err := s.fetchObject(name, s.maxRetryDelay)
+	return record, err
+}
+
+// fetchObject returns the error of the last damaged body, and that of the last attempt.
+func (s directSource) fetchObject(name string, maxRetryDelay time.Duration) (record ownerRecord, damage, _ error) {
 	var previous []byte
-	err := s.retryRequest(func(deadline time.Time) (bool, error) {
+	err := s.retryWithBackoff(maxRetryDelay, func(deadline time.Time) (bool, error) {
 		// The first damaged body is fetched again without the backoff of the outage that it may have ended.
 		for {
 			var data []byte
@@ -146,10 +171,7 @@ func (s directSource) readObject(name string) (record ownerRecord, _ error) {
 			}
 		}
 	})
-	if err != nil && damage != nil {
-		return ownerRecord{}, damage
-	}
-	return record, err
+	return record, damage, err
 }
 
 func (s directSource) listPage(prefix, token string) (objects []objstore.ObjectInfo, nextToken string, _ error) {

@@ -63,7 +63,7 @@ func (c *claimRenewer) runRenewals() {
 	for scheduler := c.options.Scheduler; ; c.claimSignal.Wait(scheduler.Now().Add(tickInterval)) {
 		startTime := scheduler.Now()
 		if c.writeLeaseStart.getAge(startTime) < claimRenewalAge || c.CheckLease() != nil ||
-			c.isLeaderUnreachable.Load() && !c.isLeaderOfAnyRange() {
+			c.isLeaderUnreachable.Load() && (c.shouldYieldToLease(startTime) || !c.isLeaderOfAnyRange()) {
 			continue
 		}
 		// In an outage of the bucket, a lease from the system range's majority suffices (P5).
@@ -73,6 +73,11 @@ func (c *claimRenewer) runRenewals() {
 			scheduler.Sleep(tickInterval)
 		}
 	}
+}
+
+// shouldYieldToLease leaves a throttled bucket to the renewal of the lease, for at most half of the write lease.
+func (c *claimRenewer) shouldYieldToLease(now time.Time) bool {
+	return c.isRenewalDue() && c.writeLeaseStart.getAge(now) < writeLeaseDuration/2
 }
 
 func (c *claimRenewer) isLeaderOfAnyRange() bool {
