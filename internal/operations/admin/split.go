@@ -154,7 +154,7 @@ func (s *splitter) splitAt(key keyspace.Key) error {
 		if err := fencing.CheckConditions(s.conditions); err != nil {
 			return err
 		}
-		request := nodeapi.SplitRequest{IsManual: true, Epoch: route.Descriptor.Epoch, Restore: s.restore}
+		request := nodeapi.SplitRequest{IsManual: true, Restore: s.restore, Epoch: route.Descriptor.Epoch}
 		if _, err := router.CallRange(s.router, nodeapi.SplitRange, key, request, s.deadline); kv.GetStatus(err) != kv.StatusConditionFailed {
 			return err
 		}
