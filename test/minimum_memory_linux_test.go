@@ -1,11 +1,18 @@
 package test
 
 import (
+	"bytes"
 	"crypto/rand"
 	"fmt"
+	"io"
+	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/curlew-grid/tierkv/client"
 )
 
 func TestSmallRedisWritesStayWithinMinimumMemoryLimit(t *testing.T) {
@@ -33,9 +40,66 @@ func TestSmallRedisWritesStayWithinMinimumMemoryLimit(t *testing.T) {
 	if successCount.Load() == 0 {
 		t.Error("no pipeline succeeded")
 	}
-	for index, status := range c.readProcessStatuses(t) {
-		if t.Logf("the node at index %d has a peak RSS of %d MiB", index, status.VmHWM>>20); status.VmHWM > memoryLimit {
-			t.Errorf("that exceeds the limit of %d MiB", memoryLimit>>20)
+	c.checkPeakMemory(memoryLimit)
+}
+
+func TestLargeWritesStayWithinMinimumMemoryLimit(t *testing.T) {
+	const memoryLimit, callerCount, roundCount = 128 << 20, 30, 2
+	skipUnlessLong(t)
+	c := startCluster(t, clusterOptions{nodeArguments: []string{"--memory-limit", "128MiB"}})
+	value := make([]byte, client.MaxValueSize)
+	_, _ = rand.Read(value)
+	var callers sync.WaitGroup
+	for index := range callerCount {
+		callers.Go(func() {
+			for range roundCount {
+				if err := c.client.Put(newOperationContext(t), fmt.Append(nil, index), value); err != nil {
+					t.Errorf("put of key %d: %v", index, err)
+				}
+			}
+		})
+	}
+	callers.Wait()
+	c.checkPeakMemory(memoryLimit)
+}
+
+func TestBusyRedisConnectionsStayWithinMinimumMemoryLimit(t *testing.T) {
+	const memoryLimit, connectionCount, pipelineLength = 128 << 20, 1000, 100
+	skipUnlessLong(t)
+	c := startCluster(t, clusterOptions{nodeArguments: []string{"--memory-limit", "128MiB"}})
+	var callers sync.WaitGroup
+	var successCount atomic.Int64
+	for index := range connectionCount {
+		connection, err := net.Dial("tcp", c.Nodes[0].RESPAddress)
+		requireNoError(t, err)
+		callers.Go(func() {
+			defer connection.Close()
+			for keyIndex := range pipelineLength {
+				_, _ = fmt.Fprintf(connection, "SET %d/%d %0600d\n", index, keyIndex, 0)
+			}
+			_, _ = io.WriteString(connection, "QUIT\n")
+			replies, _ := io.ReadAll(connection)
+			successCount.Add(int64(bytes.Count(replies, []byte("+OK"))))
+		})
+	}
+	callers.Wait()
+	// Each connection also gets a reply to its QUIT.
+	if t.Logf("%d replies were OK", successCount.Load()); successCount.Load() <= connectionCount {
+		t.Error("no write succeeded")
+	}
+	c.checkPeakMemory(memoryLimit)
+}
+
+// checkPeakMemory includes mapped files.
+func (c *testCluster) checkPeakMemory(memoryLimit uint64) {
+	c.t.Helper()
+	for _, node := range c.Nodes {
+		process, err := procfs.NewProc(node.GetPID())
+		requireNoError(c.t, err)
+		status, err := process.NewStatus()
+		requireNoError(c.t, err)
+		if c.t.Logf("%s has a peak RSS of %d MiB", node.Name, status.VmHWM>>20); status.VmHWM > memoryLimit {
+			c.t.Errorf("that exceeds the limit of %d MiB", memoryLimit>>20)
 		}
 	}
 }

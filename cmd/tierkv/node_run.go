@@ -59,14 +59,14 @@ func runNode(ctx context.Context, options *nodeOptions, log *nodeLog) error {
 	if err != nil {
 		return err
 	}
+	if options.node.MemoryLimit, err = fitMemoryLimit(options.node.MemoryLimit, measureMemory(), logger); err != nil {
+		return err
+	}
 	listeners, err := openNodeListeners(options, certificates)
 	if err != nil {
 		return err
 	}
-	if options.node.MemoryLimit, err = fitMemoryLimit(options.node.MemoryLimit, measureMemory(), logger); err != nil {
-		return err
-	}
-	startHeapManager(ctx, options.node.MemoryLimit)
+	memoryBudget := startHeapManager(ctx, options.node.MemoryLimit)
 	go parallelism.RunGovernor(ctx)
 	go watchMemorySize(ctx, options.node.MemoryLimit, measureMemory, applyMemoryLimit, logger)
 	disk, err := vfs.OpenOS(options.dataDirectory)
@@ -103,6 +103,7 @@ func runNode(ctx context.Context, options *nodeOptions, log *nodeLog) error {
 		newTLSConfig = certificates.NewClientConfig
 	}
 	network := transport.NewTCP(&relay, newTLSConfig)
+	network.FitQueues(options.node.MemoryLimit)
 	clientListener := transport.SplitListener(listeners.node, &relay, certificate.HasNodeCertificate)
 	listeners.node = clientListener
 	if listeners.http != nil {
@@ -110,7 +111,7 @@ func runNode(ctx context.Context, options *nodeOptions, log *nodeLog) error {
 	}
 	running, err := node.Start(options.node, node.Environment{
 		Scheduler: sched.NewPermanent(), FS: disk, Network: network, Dialer: rpc.NewNodeDialer(certificates), ObjectStore: store, Logger: logger,
-		NewWriteAuthorizer: auth.NewWriteAuthorizer[*node.Node],
+		NewWriteAuthorizer: auth.NewWriteAuthorizer[*node.Node], MemoryBudget: memoryBudget,
 		OpenBucket: func(bucket, storageClass, kmsKey string) (objstore.Store, error) {
 			config := options.s3
 			config.Bucket, config.StorageClass, config.KMSKey = bucket, storageClass, cmp.Or(kmsKey, config.KMSKey)
@@ -202,11 +203,11 @@ func openNodeListeners(options *nodeOptions, certificates *certificate.Source) (
 			return listeners, fmt.Errorf("%s: %w", current.flagName, err)
 		}
 		maxCount := min(fileLimit.Cur/current.fileDivisor, server.MaxConnectionCount)
-		limitConnections := server.LimitConnections
 		if current.listener == &listeners.node {
-			limitConnections = server.LimitNodeConnections
+			*current.listener = server.LimitNodeConnections(socket, int(maxCount), options.node.MemoryLimit)
+		} else {
+			*current.listener = server.LimitConnections(socket, int(maxCount))
 		}
-		*current.listener = limitConnections(socket, int(maxCount))
 		if listeners.hasTLS {
 			*current.listener = tls.NewListener(*current.listener, certificates.NewServerConfig(current.protocols...))
 		}

@@ -63,29 +63,42 @@ func NewGRPC(ctx context.Context, node Node, authenticator *auth.Authenticator) 
 	auditLogger := audit.FindLogger(ctx)
 	limiter, budget := new(callLimiter), node.GetRouter().GetForwardingBudget()
 	refusals := &refusalBudget{maxRetainedCount: budget.GetMemoryLimit() / memoryPerRetainedRefusal}
-	admitCall := func(ctx context.Context, info *tap.Info) (_ context.Context, err error) {
-		connection := getConnection(ctx)
+	nodeBudget, scheduler := budget.GetNodeBudget(), node.GetRouter().GetScheduler()
+	// The forwarded requests and the methods of nodes do not queue behind the messages of clients.
+	clientPools, nodePools := newInputPools(nodeBudget, scheduler, budget.GetMemoryLimit()), newInputPools(nodeBudget, scheduler, budget.GetMemoryLimit())
+	admitCall := func(ctx context.Context, info *tap.Info) (context.Context, error) {
+		connection, method, size := getConnection(ctx), info.FullMethodName, getCallMemorySize(info)
 		if !connection.admitSender(info.Header) {
 			return nil, status.Error(codes.Unavailable, "the node has too many connections")
 		}
-		method := info.FullMethodName
-		if err := cmp.Or(limiter.checkCall(ctx, method), connection.writes.checkCallCount(method), connection.batchGets.checkCallCount(method)); err != nil {
+		err := cmp.Or(limiter.checkCall(ctx, method), connection.writes.checkCallCount(method), connection.batchGets.checkCallCount(method),
+			connection.calls.checkCall(method, size))
+		if err != nil {
 			return refusals.refuseCall(ctx, &connection.refusals, err)
 		}
 		if authenticator != nil {
-			if ctx, err = authenticateCall(ctx, info, authenticator); err != nil {
-				return nil, markNoEffect(err)
+			authenticated, err := authenticateCall(ctx, info, authenticator)
+			if err != nil {
+				return refusals.refuseCall(ctx, &connection.refusals, markNoEffect(err))
 			}
+			ctx = authenticated
 		}
 		if err := checkClusterHeader(info.Header, node.GetRouter()); err != nil {
-			return nil, markNoEffect(err)
+			return refusals.refuseCall(ctx, &connection.refusals, markNoEffect(err))
+		}
+		connection.calls.openCall(ctx, method, size)
+		if isExchange := method == tierkvv1.Batch_Exchange_FullMethodName; isExchange && connection.isNode {
+			ctx = connection.openStreamInput(ctx, nodePools)
+		} else if isExchange {
+			ctx = connection.openStreamInput(ctx, clientPools)
 		}
 		ctx = connection.writes.openCall(ctx, method, connection.frames.openedStreamID)
 		ctx = connection.batchGets.openCall(ctx, method, connection.frames.openedStreamID)
 		return startRequestTimer(audit.NewContext(ctx, auditLogger), info), nil
 	}
-	writes := &writeBudget{capacity: budget.GetMemoryLimit() / writeBudgetDivisor}
-	acceptor := connectionAcceptor{insecure.NewCredentials(), budget, writes, &writeBudget{capacity: writes.capacity, isForReads: true}, authenticator != nil}
+	writes, reads := newWriteBudget(budget), newWriteBudget(budget)
+	reads.isForReads = true
+	acceptor := connectionAcceptor{insecure.NewCredentials(), budget, writes, reads, authenticator != nil}
 	options := []grpc.ServerOption{
 		grpc.Creds(acceptor), grpc.ReadBufferSize(0), grpc.ChainUnaryInterceptor(limiter.countCall, reserveResponseMemory, server.limitCallTime, auditCall),
 		grpc.NumStreamWorkers(callWorkerCount),
@@ -95,11 +108,11 @@ func NewGRPC(ctx context.Context, node Node, authenticator *auth.Authenticator) 
 	if authenticator != nil {
 		options = append(options, grpc.ChainUnaryInterceptor(authorizeCall), grpc.ChainStreamInterceptor(authenticateStream))
 	}
-	server.Server = rpcserver.NewServer(node.GetRouter().GetScheduler(), node, options...)
-	feedMemory := feedapi.NewMemoryBudget(int(node.GetRouter().GetForwardingBudget().GetMemoryLimit() / feedMemoryDivisor))
-	server.RegisterService(newKVDescription(), &kvService{router: node.GetRouter(), node: node, feedMemory: feedMemory})
+	server.Server = rpcserver.NewServer(scheduler, node, options...)
+	feedMemory := feedapi.NewMemoryBudgetWithin(nodeBudget, int(budget.GetMemoryLimit()/feedMemoryDivisor))
+	server.RegisterService(addRefusals(tierkvv1.KV_ServiceDesc), &kvService{router: node.GetRouter(), node: node, feedMemory: feedMemory})
 	healthServer := health.NewServer()
-	grpc_health_v1.RegisterHealthServer(server, healthServer)
+	server.RegisterService(addRefusals(grpc_health_v1.Health_ServiceDesc), healthServer)
 	reflection.Register(server)
 	updateHealth(healthServer, node)
 	go func() {
@@ -128,6 +141,12 @@ func handleReceivedCall(ctx context.Context, request any, _ *grpc.UnaryServerInf
 
 // serveStreamUntilDrained returns early during a drain, which ends the stream and so fails its handler's next receive.
 func (s *GRPC) serveStreamUntilDrained(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	if refusal := findRefusal(stream.Context()); refusal != nil {
+		return refusal
+	}
+	if input, isCounted := stream.Context().Value(streamInputKey{}).(*streamInput); isCounted {
+		stream = &budgetedStream{ServerStream: stream, input: input}
+	}
 	result := make(chan error, 1)
 	go func() { result <- handle(service, stream) }()
 	select {

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"sync"
 	"sync/atomic"
 
 	"google.golang.org/grpc/credentials"
@@ -24,11 +25,15 @@ type grpcConnection struct {
 	account           *responsebudget.Account
 	frames            *frameReader
 	writes, batchGets writeAccount
+	calls             callAccounts
 	refusals          pendingRefusals
+	// inputs maps the ID of each router's stream to its *streamInput.
+	inputs             sync.Map
+	isWaitingForMemory atomic.Bool
 	// receivedSize counts the bytes that Read has returned.
 	receivedSize atomic.Int64
-	// isAdmitted is used only by the connection's reader, on which taps run.
-	isAdmitted bool
+	// These are used only by the connection's reader, on which taps run.
+	isAdmitted, isNode bool
 }
 
 // getConnection returns the connection of a call to a server of NewGRPC.
@@ -40,11 +45,11 @@ func getConnection(ctx context.Context) *grpcConnection {
 // admitSender decides at the first call, whose header identifies a node without TLS.
 func (c *grpcConnection) admitSender(header metadata.MD) bool {
 	if !c.isAdmitted {
-		isNode := certificate.HasNodeCertificate(c.tlsState) || c.tlsState == nil && len(header.Get(rpc.NodeHeader)) > 0
-		if isNode {
+		c.isNode = certificate.HasNodeCertificate(c.tlsState) || c.tlsState == nil && len(header.Get(rpc.NodeHeader)) > 0
+		if c.isNode {
 			transport.SetCallerKind(c.Conn, transport.CallerNode)
 		}
-		c.isAdmitted = transport.AdmitConnection(c.Conn, isNode)
+		c.isAdmitted = transport.AdmitConnection(c.Conn, c.isNode)
 	}
 	return c.isAdmitted
 }
@@ -58,8 +63,19 @@ func (c *grpcConnection) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// GetReceivedSize implements router.ByteCounter.
-func (c *grpcConnection) GetReceivedSize() int64 { return c.receivedSize.Load() }
+// GetReceivedSize implements router.ByteCounter. A wait for memory counts as input, since the link has not stalled.
+func (c *grpcConnection) GetReceivedSize() int64 {
+	if c.isWaitingForMemory.Load() {
+		return c.receivedSize.Add(1)
+	}
+	return c.receivedSize.Load()
+}
+
+func (c *grpcConnection) recordPayload(streamID uint32, payload []byte) {
+	if input, isFound := c.inputs.Load(streamID); isFound {
+		input.(*streamInput).recordPayload(payload)
+	}
+}
 
 func (c *grpcConnection) Close() error {
 	defer c.account.Close()
@@ -89,6 +105,7 @@ func (a connectionAcceptor) ServerHandshake(accepted net.Conn) (net.Conn, creden
 		connection.writes.recordData(streamID, size)
 		connection.batchGets.recordData(streamID, size)
 	})
+	connection.frames.recordPayload, connection.calls = connection.recordPayload, newCallAccounts(a.budget.GetNodeBudget())
 	connection.refusals.finished = make(chan struct{}, 1)
 	connection.account = a.budget.OpenAccount(connection.Abort)
 	return connection, connection, nil

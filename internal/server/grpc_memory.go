@@ -18,7 +18,7 @@ import (
 type reservationKey struct{}
 
 // encodedResponse is a message that batchCodec passes on as it is.
-type encodedResponse struct{ buffer mem.Buffer }
+type encodedResponse struct{ parts mem.BufferSlice }
 
 // deliveryPool is the mem.BufferPool of one buffer. gRPC queues responses without limit, and returning a buffer is its
 // only sign that one has been sent.
@@ -64,16 +64,17 @@ func reserveResponseMemory(
 	}
 	reservation := getConnection(ctx).account.NewReservation()
 	response, err := handle(context.WithValue(ctx, reservationKey{}, reservation), request)
+	var parts mem.BufferSlice
 	var encoded []byte
 	if err == nil && !reservation.IsEmpty() {
-		encoded, err = proto.Marshal(response.(proto.Message))
+		parts, encoded, err = encodeResponse(response.(proto.Message))
 	}
 	if err != nil || mem.IsBelowBufferPoolingThreshold(len(encoded)) {
 		reservation.Release()
 		return response, err
 	}
-	pool := deliveryPool{endDelivery: reservation.BeginDelivery(len(encoded))}
-	return encodedResponse{&deliveryBuffer{Buffer: mem.NewBuffer(&encoded, pool), pool: pool, getStreamError: ctx.Err}}, nil
+	pool := deliveryPool{endDelivery: reservation.BeginDelivery(parts.Len() + len(encoded))}
+	return encodedResponse{append(parts, &deliveryBuffer{Buffer: mem.NewBuffer(&encoded, pool), pool: pool, getStreamError: ctx.Err})}, nil
 }
 
 // executeReads runs a get or scan for each key, within the call's reservation.

@@ -48,12 +48,12 @@ func newBatchCodec() batchCodec { return batchCodec{rpc.NewCodec()} }
 
 func (c batchCodec) Marshal(message any) (mem.BufferSlice, error) {
 	if response, isEncoded := message.(encodedResponse); isEncoded {
-		return mem.BufferSlice{response.buffer}, nil
+		return response.parts, nil
 	}
 	return c.CodecV2.Marshal(message)
 }
 
-func (c batchCodec) Unmarshal(data mem.BufferSlice, message any) error {
+func (c batchCodec) Unmarshal(data mem.BufferSlice, message any) (err error) {
 	batch, isBudgeted := message.(budgetedBatch)
 	if isBudgeted {
 		message = batch.Message
@@ -66,21 +66,26 @@ func (c batchCodec) Unmarshal(data mem.BufferSlice, message any) error {
 	default:
 		return c.CodecV2.Unmarshal(data, message)
 	}
-	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
-	defer buffer.Free()
-	encoded, itemCount := truncate(buffer.ReadOnlyData())
-	if isBudgeted && !batch.call.reserveWrites(itemCount) {
-		return nil // receiveUnlessRefused reports the refusal. gRPC would turn an error into INTERNAL.
-	}
-	return proto.Unmarshal(encoded, message.(proto.Message))
+	proto.Reset(message.(proto.Message))
+	itemCount := 0
+	visitParts(data, func(part []byte) bool {
+		encoded, addedCount := truncate(part, kv.MaxBatchCount-itemCount)
+		// receiveUnlessRefused reports a refusal. gRPC would turn an error into INTERNAL.
+		if itemCount += addedCount; isBudgeted && !batch.call.reserveWrites(itemCount) {
+			return false
+		}
+		err = proto.UnmarshalOptions{Merge: true}.Unmarshal(encoded, message.(proto.Message))
+		return err == nil && itemCount <= kv.MaxBatchCount
+	})
+	return err
 }
 
 const itemsFieldNumber = 1
 
-// truncateBatch cuts a batch message after its first item above kv.MaxBatchCount. It leaves malformed input to the decoder.
-func truncateBatch(encoded []byte) (_ []byte, itemCount int) {
+// truncateBatch cuts a batch message after its first item above maxCount. It leaves malformed input to the decoder.
+func truncateBatch(encoded []byte, maxCount int) (_ []byte, itemCount int) {
 	size := 0
-	for itemCount <= kv.MaxBatchCount {
+	for itemCount <= maxCount {
 		number, wireType, length := protowire.ConsumeField(encoded[size:])
 		if length < 0 {
 			return encoded, itemCount
@@ -93,7 +98,7 @@ func truncateBatch(encoded []byte) (_ []byte, itemCount int) {
 }
 
 // truncateAtomicBatch is truncateBatch for a batch whose items are lists of writes, and counts those writes.
-func truncateAtomicBatch(encoded []byte) (_ []byte, writeCount int) {
+func truncateAtomicBatch(encoded []byte, maxCount int) (_ []byte, writeCount int) {
 	for size := 0; ; {
 		number, wireType, length := protowire.ConsumeField(encoded[size:])
 		if length < 0 {
@@ -102,8 +107,8 @@ func truncateAtomicBatch(encoded []byte) (_ []byte, writeCount int) {
 		if number == itemsFieldNumber && wireType == protowire.BytesType {
 			_, _, tagLength := protowire.ConsumeTag(encoded[size:])
 			item, _ := protowire.ConsumeBytes(encoded[size+tagLength:])
-			item, itemCount := truncateBatch(item)
-			if writeCount += max(itemCount, 1); writeCount > kv.MaxBatchCount {
+			item, itemCount := truncateBatch(item, kv.MaxBatchCount)
+			if writeCount += max(itemCount, 1); writeCount > maxCount {
 				return protowire.AppendBytes(slices.Clip(encoded[:size+tagLength]), item), writeCount
 			}
 		}

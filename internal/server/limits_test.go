@@ -49,7 +49,7 @@ func FuzzBatchCodec(f *testing.F) {
 		var batch tierkvv1.BatchWriteRequest
 		encoded := bytes.Repeat(item[:min(len(item), 64)], 3*kv.MaxBatchCount)
 		err := newBatchCodec().Unmarshal(mem.BufferSlice{mem.SliceBuffer(encoded)}, &batch)
-		truncated, _ := truncateBatch(encoded)
+		truncated, _ := truncateBatch(encoded, kv.MaxBatchCount)
 		if count := len(batch.GetWrites()); count > kv.MaxBatchCount+1 || err == nil && len(truncated) < len(encoded) && count <= kv.MaxBatchCount {
 			t.Errorf("%d writes were decoded", count)
 		}

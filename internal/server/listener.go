@@ -18,6 +18,9 @@ const (
 	evictableIdleTime = defaultCallTimeout + time.Second
 	// maxCandidateCount bounds the connections that wait to identify their sender.
 	maxCandidateCount = 256
+	// memoryPerClient is the part of the memory limit for each client of the node port. Its buffers, its stacks and
+	// the requests that it may always have in progress take up to a third of that.
+	memoryPerClient = 256 << 10
 )
 
 // LimitConnections returns a listener with at most maxCount open connections. At that limit a new connection replaces
@@ -29,25 +32,30 @@ func LimitConnections(listener *net.TCPListener, maxCount int) net.Listener {
 
 // LimitNodeConnections is LimitConnections for the node port, where clients must not exclude peers. It keeps a part of
 // maxCount for candidates: connections beyond the limit, which stay open until transport.AdmitConnection decides.
-func LimitNodeConnections(listener *net.TCPListener, maxCount int) net.Listener {
+// Clients are also bounded by memoryLimit.
+func LimitNodeConnections(listener *net.TCPListener, maxCount int, memoryLimit int64) net.Listener {
 	candidateCount := min(max(maxCount/8, 1), maxCandidateCount)
-	return newLimitedListener(listener, maxCount-candidateCount, candidateCount)
+	limited := newLimitedListener(listener, maxCount-candidateCount, candidateCount)
+	limited.maxClientCount = int(memoryLimit / memoryPerClient)
+	return limited
 }
 
 func newLimitedListener(listener *net.TCPListener, maxCount, candidateCount int) *limitedListener {
 	return &limitedListener{
-		TCPListener: listener, maxCount: maxCount, candidateCount: candidateCount, startTime: time.Now(),
+		TCPListener: listener, maxCount: maxCount, maxClientCount: maxCount, candidateCount: candidateCount, startTime: time.Now(),
 		connections: map[*countedConnection]struct{}{},
 	}
 }
 
 type limitedListener struct {
 	*net.TCPListener
-	maxCount, candidateCount int
-	startTime                time.Time
+	maxCount, maxClientCount, candidateCount int
+	startTime                                time.Time
 
 	mutex       sync.Mutex
 	connections map[*countedConnection]struct{}
+	// nodeCount of connections are those of nodes.
+	nodeCount int
 	// candidates is ordered by age. The oldest is closed first, so silent ones cannot exclude a peer.
 	candidates []*countedConnection
 }
@@ -88,14 +96,25 @@ func (l *limitedListener) addConnection(added *countedConnection) *countedConnec
 // assignSlot returns the connection that added replaces, nil if a slot was free, or added if it gets none.
 // A node also replaces a client that is not idle. It requires the mutex.
 func (l *limitedListener) assignSlot(added *countedConnection) (excess *countedConnection) {
-	if len(l.connections) >= l.maxCount {
+	if len(l.connections) >= l.maxCount || !added.isNode && len(l.connections)-l.nodeCount >= l.maxClientCount {
 		if excess = l.findReplaceable(added.isNode); excess == nil {
 			return added
 		}
-		delete(l.connections, excess)
+		l.releaseSlot(excess)
 	}
-	l.connections[added] = struct{}{}
+	if l.connections[added] = struct{}{}; added.isNode {
+		l.nodeCount++
+	}
 	return excess
+}
+
+// releaseSlot reports whether connection had a slot. It requires the mutex.
+func (l *limitedListener) releaseSlot(connection *countedConnection) bool {
+	_, hasSlot := l.connections[connection]
+	if delete(l.connections, connection); hasSlot && connection.isNode {
+		l.nodeCount--
+	}
+	return hasSlot
 }
 
 // findReplaceable returns an idle connection or, if isForNode is set, the client with the oldest input.
@@ -136,7 +155,8 @@ func (c *countedConnection) AdmitSender(isNode bool) bool {
 	l := c.listener
 	var excess *countedConnection
 	l.mutex.Lock()
-	if c.isNode = isNode; l.removeCandidate(c) {
+	hadSlot := l.releaseSlot(c)
+	if c.isNode = isNode; hadSlot || l.removeCandidate(c) {
 		excess = l.assignSlot(c)
 	}
 	_, hasSlot := l.connections[c]
@@ -160,7 +180,7 @@ func (c *countedConnection) Read(buffer []byte) (int, error) {
 
 func (c *countedConnection) Close() error {
 	c.listener.mutex.Lock()
-	delete(c.listener.connections, c)
+	c.listener.releaseSlot(c)
 	c.listener.removeCandidate(c)
 	c.listener.mutex.Unlock()
 	return c.Socket.Close()

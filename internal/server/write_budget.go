@@ -13,6 +13,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/platform/memorybudget"
 	"github.com/curlew-grid/tierkv/internal/routing/responsebudget"
 )
 
@@ -21,12 +23,16 @@ const (
 	writeBudgetDivisor = 8
 	// maxUnrefusedSize keeps small writes working while large ones fill the budget.
 	maxUnrefusedSize = 4 << 10
+	// maxSingleWriteSize is that of a put with a value and an expected value of the largest size.
+	maxSingleWriteSize = 2*kv.MaxValueSize + 2*kv.MaxKeySize
 	// reserveShareDivisor limits a connection to this fraction of the free reserve, so that a few cannot exhaust it.
 	reserveShareDivisor = 16
 	// writeStateSize is the memory of one write of a batch apart from its key and value, which can be a few bytes.
 	writeStateSize = 1 << 10
 	// capacityPerCall is the part of a budget's capacity that allows one call, for its goroutines and its stream.
 	capacityPerCall = 8 << 10
+	// messageCopyCount covers the frames of a message, their contiguous copy and the decoded form, or later its forwarded copies.
+	messageCopyCount = 3
 )
 
 var writeMethods = []string{
@@ -34,8 +40,11 @@ var writeMethods = []string{
 	tierkvv1.KV_WriteAtomically_FullMethodName, tierkvv1.KV_BatchWriteAtomically_FullMethodName,
 }
 
-// batchGetMethods have a writeBudget of their own, since their keys can be as large as a write.
-var batchGetMethods = []string{tierkvv1.KV_BatchGet_FullMethodName}
+// batchGetMethods have a writeBudget of their own, since their keys can be as large as a write. So can any invalid message.
+var batchGetMethods = []string{
+	tierkvv1.KV_BatchGet_FullMethodName, tierkvv1.KV_Get_FullMethodName, tierkvv1.KV_Scan_FullMethodName,
+	tierkvv1.KV_SnapshotGet_FullMethodName, tierkvv1.KV_SnapshotScan_FullMethodName,
+}
 
 var (
 	errNoWriteMemory = markNoEffect(status.Error(refusedWriteCode, "the node's memory for large gRPC writes is in use; retry with fewer in flight"))
@@ -48,6 +57,8 @@ var (
 type writeBudget struct {
 	capacity   int64 // zero means no limit
 	isForReads bool
+	// memory counts usedSize against the node's budget, and reserveMemory usedReserveSize. Either can lower the capacity.
+	memory, reserveMemory *memorybudget.Account
 	// callCount includes the calls that hold no message yet.
 	callCount atomic.Int64
 
@@ -57,13 +68,22 @@ type writeBudget struct {
 	calls list.List
 }
 
+func newWriteBudget(budget *responsebudget.Budget) *writeBudget {
+	capacity, nodeBudget := budget.GetMemoryLimit()/writeBudgetDivisor, budget.GetNodeBudget()
+	return &writeBudget{
+		capacity: capacity, memory: nodeBudget.NewPoolAccount(messageCopyCount, capacity), reserveMemory: nodeBudget.NewPoolAccount(messageCopyCount, capacity),
+	}
+}
+
 // canAdmit reports whether call, which usedSize omits, may hold size bytes outside the reserve. It requires the mutex.
 // Calls of lower precedence count only once they fill capacity, since they are refused at their next frame.
 // A call of twice the size of all that precede it may exceed capacity, so that a batch of any valid size can finish.
+// Beyond the size of one write, the node's other requests must then fit its budget.
 func (b *writeBudget) canAdmit(call *writeCall, size int64) bool {
-	if size <= maxUnrefusedSize || b.usedSize+size <= b.capacity {
+	capacity := min(b.capacity, b.memory.GetLimit())
+	if size <= maxUnrefusedSize || b.usedSize+size <= capacity {
 		return true
-	} else if b.usedSize >= b.capacity {
+	} else if b.memory.RecordShortage(); b.usedSize >= capacity {
 		return false
 	}
 	var precedingSize int64
@@ -72,7 +92,7 @@ func (b *writeBudget) canAdmit(call *writeCall, size int64) bool {
 			precedingSize += other.size
 		}
 	}
-	return precedingSize+size <= b.capacity || size >= 2*precedingSize
+	return precedingSize+size <= capacity || size >= 2*precedingSize && (size <= maxSingleWriteSize || b.memory.CanOverdraw())
 }
 
 // promoteCall gives a complete message precedence, since no further frame can refuse it.
@@ -100,6 +120,8 @@ type writeCall struct {
 	refused     chan struct{}
 	account     *writeAccount
 	streamID    uint32
+	// reservedWriteCount is used only by the decoder.
+	reservedWriteCount int
 }
 
 // budgetedBatch makes batchCodec count a batch's writes against the budget before it decodes them.
@@ -108,9 +130,11 @@ type budgetedBatch struct {
 	call *writeCall
 }
 
-// reserveWrites adds the state of writeCount writes to the call's size, and returns false if the call is refused.
+// reserveWrites adds the state of the message's first writeCount writes to the call's size, and returns false if the call is refused.
 func (c *writeCall) reserveWrites(writeCount int) bool {
-	c.account.recordData(c.streamID, max(writeCount-responsebudget.MaxUnreservedKeyCount, 0)*writeStateSize)
+	addedCount := max(writeCount-responsebudget.MaxUnreservedKeyCount, 0) - c.reservedWriteCount
+	c.reservedWriteCount += addedCount
+	c.account.recordData(c.streamID, addedCount*writeStateSize)
 	c.account.budget.promoteCall(c)
 	return !c.isRefused()
 }
@@ -177,6 +201,10 @@ func (a *writeAccount) resizeCall(call *writeCall, size int64) bool {
 	budget := a.budget
 	budget.mutex.Lock()
 	defer budget.mutex.Unlock()
+	defer func(usedSize, usedReserveSize int64) {
+		budget.memory.Add(budget.usedSize - usedSize)
+		budget.reserveMemory.Add(budget.usedReserveSize - usedReserveSize)
+	}(budget.usedSize, budget.usedReserveSize)
 	if call.isInReserve {
 		budget.usedReserveSize -= call.size
 		a.usedReserveSize -= call.size
@@ -190,7 +218,7 @@ func (a *writeAccount) resizeCall(call *writeCall, size int64) bool {
 	switch {
 	case !call.isInReserve:
 		budget.usedSize += size
-	case a.usedReserveSize+size <= (budget.capacity-budget.usedReserveSize)/reserveShareDivisor:
+	case a.usedReserveSize+size <= (min(budget.capacity, budget.reserveMemory.GetLimit())-budget.usedReserveSize)/reserveShareDivisor:
 		budget.usedReserveSize += size
 		a.usedReserveSize += size
 	default:
@@ -217,9 +245,8 @@ func (a *writeAccount) recordData(streamID uint32, size int) {
 	}
 }
 
-// newKVDescription returns that of the KV service, except that a refusal ends a call's wait for its message.
-func newKVDescription() *grpc.ServiceDesc {
-	description := tierkvv1.KV_ServiceDesc
+// addRefusals returns description, except that a refusal ends a unary call's wait for its message.
+func addRefusals(description grpc.ServiceDesc) *grpc.ServiceDesc {
 	description.Methods = slices.Clone(description.Methods)
 	for index, method := range description.Methods {
 		description.Methods[index].Handler = func(

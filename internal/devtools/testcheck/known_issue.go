@@ -19,16 +19,3 @@ func ExpectTriggeredFailure(t testing.TB, symptom string, runScenario func(hasTr
 	}
 	ExpectFailure(t, runScenario(true), symptom)
 }
-
-// ExpectIntermittentFailure is ExpectTriggeredFailure for a symptom that depends on the timing of real processes.
-// A run without the symptom does not prove a fix, so it skips the test too.
-func ExpectIntermittentFailure(t testing.TB, symptom string, runScenario func(hasTrigger bool) (hasFailed bool)) {
-	t.Helper()
-	ExpectTriggeredFailure(t, symptom, func(hasTrigger bool) bool {
-		hasFailed := runScenario(hasTrigger)
-		if hasTrigger && !hasFailed {
-			t.Skipf("intermittent failure did not occur in this run: %s", symptom)
-		}
-		return hasFailed
-	})
-}

@@ -8,7 +8,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/bytepool"
 )
 
-// maxQueueBytes bounds what waits for one address at one priority. One frame may exceed it.
+// maxQueueBytes bounds what waits for one address at one priority. One frame may exceed it. See also TCP.FitQueues.
 const maxQueueBytes = 32 << 20
 
 // fullWriteBytes fills the largest packet, so more records would save nothing.
@@ -24,6 +24,8 @@ const (
 
 // sendQueue holds the uncompressed records for one address.
 type sendQueue struct {
+	// maxBytes, unless zero, replaces maxQueueBytes.
+	maxBytes    int
 	isReady     chan struct{}
 	needsRedial chan struct{}
 	mutex       sync.Mutex
@@ -41,7 +43,7 @@ func (q *sendQueue) addFrame(p priority, header, payload []byte) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	wasEmpty := len(q.records[p]) == 0
-	if frameSize > MaxFrameSize || !wasEmpty && len(q.records[p])+frameSize > maxQueueBytes {
+	if frameSize > MaxFrameSize || !wasEmpty && len(q.records[p])+frameSize > cmp.Or(q.maxBytes, maxQueueBytes) {
 		return false
 	}
 	q.records[p] = appendRecord(q.records[p], header, payload)

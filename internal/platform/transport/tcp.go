@@ -44,8 +44,9 @@ type TCP struct {
 	getWriteInterval atomic.Pointer[func() time.Duration]
 
 	// mutex is held for reading while a frame is queued, so that no frame enters a queue that is being removed.
-	mutex  sync.RWMutex
-	queues map[string]*sendQueue
+	mutex         sync.RWMutex
+	queues        map[string]*sendQueue
+	maxQueueBytes int
 }
 
 // NewTCP returns a Network that reports failed connections to receiver.
@@ -69,6 +70,9 @@ func NewTCP(receiver Receiver, newTLSConfig func() *tls.Config) *TCP {
 // LimitWrites makes getInterval the source of the least mean time between two small writes to one address.
 // Urgent frames are not delayed.
 func (t *TCP) LimitWrites(getInterval func() time.Duration) { t.getWriteInterval.Store(&getInterval) }
+
+// FitQueues lowers the size of each queue to 1/32 of memoryLimit, and must precede the first Send. A queue exists twice while it is written.
+func (t *TCP) FitQueues(memoryLimit int64) { t.maxQueueBytes = int(min(memoryLimit/32, maxQueueBytes)) }
 
 // RegisterMetrics adds the Network's counters to metrics.
 func (t *TCP) RegisterMetrics(metrics prometheus.Registerer) {
@@ -109,7 +113,7 @@ func (t *TCP) sendFrame(address string, p priority, header, payload []byte) {
 	}
 	queue := t.queues[address]
 	if queue == nil {
-		queue = &sendQueue{isReady: make(chan struct{}, 1), needsRedial: make(chan struct{}, 1)}
+		queue = &sendQueue{maxBytes: t.maxQueueBytes, isReady: make(chan struct{}, 1), needsRedial: make(chan struct{}, 1)}
 		t.queues[address] = queue
 		t.tasks.Go(func() { t.runSender(address, queue) })
 	}

@@ -36,6 +36,8 @@ type budget struct {
 	// retiredBytes is what earlier nodes left in the data directory.
 	retiredBytes atomic.Int64
 	memoryState  atomic.Int32
+	// largeWriteTime is when admitLargeWrite last returned true, in Unix nanoseconds.
+	largeWriteTime atomic.Int64
 }
 
 func (b *budget) getMemoryState() memoryState { return memoryState(b.memoryState.Load()) }
@@ -44,9 +46,32 @@ func (m *Manager) getWriteMemoryLimit() int64 {
 	return responsebudget.GetWriteMemoryLimit(m.MemoryLimit)
 }
 
+// getBufferMemoryLimit is the part of getWriteMemoryLimit that fits the heap, but no less than that of the smallest node.
+func (m *Manager) getBufferMemoryLimit() int64 {
+	const minLimit = 36 << 20
+	limit := m.getWriteMemoryLimit()
+	return max(m.MemoryBudget.ScaleBuffer(limit), min(limit, minLimit))
+}
+
 func (m *Manager) getMemtableBudget() int64 {
+	return min(m.MemoryBudget.ScaleBuffer(m.getWriteMemoryLimit()/4), m.getMaxMemtableBudget())
+}
+
+func (m *Manager) getMaxMemtableBudget() int64 {
 	// A budget above the size at which writes are refused would start no flush to end the refusals.
 	return min(m.getWriteMemoryLimit()/4, cmp.Or(m.Tuning.MemtableBudget, m.disk.GetLimit()/12))
+}
+
+// A write above maxUnpacedValueSize is copied about 20 times on its way to the followers, the disk and the bucket, and no budget
+// of those stages is below one value. While the heap is above its target, they get largeWriteInterval to finish with each.
+const maxUnpacedValueSize, largeWriteInterval = 1 << 20, 500 * time.Millisecond
+
+func (m *Manager) admitLargeWrite(now time.Time) bool {
+	if m.MemoryBudget.IsAboveTarget() && now.Sub(time.Unix(0, m.budget.largeWriteTime.Load())).Abs() < largeWriteInterval {
+		return false
+	}
+	m.budget.largeWriteTime.Store(now.UnixNano())
+	return true
 }
 
 // isOverCallBudget bounds the calls in progress. Leaders that filled their disks' reserves with their own uncommitted writes could not store each other's.
@@ -57,7 +82,7 @@ func (w *worker) isOverCallBudget() bool {
 }
 
 func (m *Manager) getCallBudgets() (workerBytes, nodeBytes int64) {
-	return m.getWriteMemoryLimit() / 16 / int64(len(m.workers)), m.disk.GetLimit() / 64
+	return m.getBufferMemoryLimit() / 16 / int64(len(m.workers)), m.disk.GetLimit() / 64
 }
 
 // getWALBudget returns the freeable WAL bytes above which the oldest segment must be freed.
@@ -66,7 +91,7 @@ func (m *Manager) getWALBudget(usage *diskbudget.Usage) int64 {
 	return min(m.getMaxWALBudget(), usage.GetWALLimit())
 }
 
-func (m *Manager) getMaxWALBudget() int64 { return 2 * m.getMemtableBudget() }
+func (m *Manager) getMaxWALBudget() int64 { return 2 * m.getMaxMemtableBudget() }
 
 // isWALOverBudget is also true while the WAL has an erased segment, whose records checkpoints must replace.
 func (m *Manager) isWALOverBudget() bool {
@@ -117,9 +142,9 @@ func (m *Manager) refreshBudget() {
 	b, usage := &m.budget, m.disk.MeasureUsage()
 	memtableBytes, memory := b.memtableBytes.Load(), memoryNormal
 	switch bufferedBytes := memtableBytes + 2*m.log.GetUnsyncedBytes(); {
-	case bufferedBytes > m.getWriteMemoryLimit()/2:
+	case bufferedBytes > m.getBufferMemoryLimit()/2:
 		memory = memoryExhausted
-	case bufferedBytes > m.getWriteMemoryLimit()/8*3:
+	case bufferedBytes > m.getBufferMemoryLimit()/8*3:
 		memory = memoryTight
 	}
 	b.memoryState.Store(int32(memory))

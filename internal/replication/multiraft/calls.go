@@ -108,7 +108,8 @@ func (w *worker) findRefusal(call *kv.Call, s *hostedReplica, requestCount int) 
 		m.metrics.overloadRefusals.Add(float64(requestCount))
 		m.Admission.Delays.ObserveRefusal()
 		return &kv.OverloadedResponse
-	case call.Kind.IsWrite() && (m.budget.getMemoryState() != memoryNormal || w.isOverCallBudget() || m.lookups.skips.refusesCall(call, &m.Options)):
+	case call.Kind.IsWrite() && (m.budget.getMemoryState() != memoryNormal || w.isOverCallBudget() || m.lookups.skips.refusesCall(call, &m.Options) ||
+		len(call.Value) > maxUnpacedValueSize && !m.admitLargeWrite(w.now)):
 		m.metrics.overloadRefusals.Add(float64(requestCount))
 		return &budgetRefusal
 	default:

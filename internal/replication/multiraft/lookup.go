@@ -40,7 +40,7 @@ type lookupBudget struct {
 
 func newLookupBudget(options *Options) *lookupBudget {
 	return &lookupBudget{
-		values:       responsebudget.New(options.Scheduler, options.MemoryLimit).OpenAccount(nil),
+		values:       responsebudget.NewWithin(options.MemoryBudget, options.Scheduler, options.MemoryLimit).OpenAccount(nil),
 		maxTaskCount: min(max(options.MemoryLimit/memoryPerLookupTask, minLookupTaskCount), nodeapi.MaxActiveReadCount/4),
 	}
 }

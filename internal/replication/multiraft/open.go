@@ -109,7 +109,7 @@ func Open(options Options, records map[string][]byte, peerOptions peer.Options) 
 	var versions []*engine.Version
 	m.engine, versions, err = engine.OpenStore(engine.Options{
 		FS: m.FS, Directory: TableDirectory, Scheduler: m.Scheduler, Metrics: m.Metrics, Logger: m.Logger,
-		MetadataCacheBytes: m.MemoryLimit / 16, BlockSize: m.Tuning.HotBlockSize, Overflow: m.Overflow,
+		MetadataCacheBytes: m.MemoryLimit / 16, MemoryBudget: m.MemoryBudget, BlockSize: m.Tuning.HotBlockSize, Overflow: m.Overflow,
 		Version1Share: m.Tuning.Version1Share, MaxOpenFiles: m.MaxOpenTableFiles,
 	}, hotLists)
 	if err != nil {

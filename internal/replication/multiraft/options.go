@@ -11,6 +11,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/platform/admission"
+	"github.com/curlew-grid/tierkv/internal/platform/memorybudget"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
@@ -31,6 +32,8 @@ type Options struct {
 	NodeID      keyspace.NodeID
 	WorkerCount int
 	MemoryLimit int64
+	// MemoryBudget, if set, counts the values of lookups, and shrinks memtables, logs and caches while the heap is too large.
+	MemoryBudget *memorybudget.Budget
 	// DiskLimit overrides the cluster's setting if it is not zero.
 	DiskLimit int64
 	// MaxOpenTableFiles is engine.Options.MaxOpenFiles.

@@ -32,7 +32,7 @@ func (m *Manager) truncateLogs() {
 		s.setScanFlag(scanLog, byteCount > 0)
 		switch {
 		case byteCount == 0:
-		case s.worker.now.Before(s.logHoldUntil) && heldBytes+byteCount <= m.MemoryLimit/16:
+		case s.worker.now.Before(s.logHoldUntil) && heldBytes+byteCount <= m.MemoryBudget.ScaleBuffer(m.MemoryLimit/16):
 			heldBytes += byteCount
 		case s.prefersIncrement(byteCount):
 			s.replica.CompactAppliedLog()
@@ -46,7 +46,7 @@ func (m *Manager) truncateLogs() {
 		m.logCheckpointSequence()
 		m.log.TruncateBefore(neededSequence)
 	}
-	budgetBytes := cmp.Or(m.Tuning.LogBudget, m.MemoryLimit/8)
+	budgetBytes := cmp.Or(m.Tuning.LogBudget, m.MemoryBudget.ScaleBuffer(m.MemoryLimit/8))
 	cutLongestLogs(logs.others, budgetBytes-cutLongestLogs(logs.followed, budgetBytes/followerLogDivisor))
 	logs.followed, logs.others = logs.followed[:0], logs.others[:0]
 }

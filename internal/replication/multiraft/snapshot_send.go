@@ -159,6 +159,7 @@ func (s *hostedReplica) sendSnapshot(to keyspace.Replica, term keyspace.Term) er
 		maySkipUploaded = s.maySkipUploaded(to)
 		s.trimSharedTables(maySkipUploaded)
 	}
+	defer s.reserveSnapshotMemory()()
 	var capture *replica.Capture
 	s.runWithReplica(func(r *replica.Replica) {
 		if isNeeded(r) && !r.IsDamaged() {

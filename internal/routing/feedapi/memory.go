@@ -1,6 +1,10 @@
 package feedapi
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/curlew-grid/tierkv/internal/platform/memorybudget"
+)
 
 const (
 	// initialResponseSize is about that of a full page.
@@ -12,14 +16,22 @@ const (
 // MemoryBudget bounds the responses that several consumers have requested or received ahead of their callers.
 // One consumer gets at most half of it, and each can exceed it by one response. It is thread-safe.
 type MemoryBudget struct {
-	limit int
+	limit   int
+	account *memorybudget.Account
 
 	mutex sync.Mutex
 	used  int
 }
 
 // NewMemoryBudget takes the limit in bytes.
-func NewMemoryBudget(limit int) *MemoryBudget { return &MemoryBudget{limit: limit} }
+func NewMemoryBudget(limit int) *MemoryBudget { return NewMemoryBudgetWithin(nil, limit) }
+
+// NewMemoryBudgetWithin is NewMemoryBudget for responses that must also fit nodeBudget, unless that is nil.
+func NewMemoryBudgetWithin(nodeBudget *memorybudget.Budget, limit int) *MemoryBudget {
+	// A response exists as a frame, as changes and as a gRPC message.
+	const copyCount = 3
+	return &MemoryBudget{limit: limit, account: nodeBudget.NewPoolAccount(copyCount, int64(limit))}
+}
 
 // memoryAccount is one consumer's part of a budget, whose mutex guards it. A nil budget allows everything.
 type memoryAccount struct {
@@ -38,10 +50,11 @@ type reservation struct {
 }
 
 func (a *memoryAccount) hasRoom(size int) bool {
-	return a.budget.used+size <= a.budget.limit && a.used+size <= a.budget.limit/2
+	return a.budget.used+size <= a.budget.limit && a.used+size <= a.budget.limit/2 && a.budget.account.CanAddAfter(0, int64(size))
 }
 
 func (a *memoryAccount) resize(r *reservation, size int) {
+	a.budget.account.Add(int64(size - r.size))
 	a.budget.used, a.used, r.size = a.budget.used+size-r.size, a.used+size-r.size, size
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/platform/memorybudget"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 )
 
@@ -18,6 +19,8 @@ const (
 	MaxUnreservedSize = 1 << 10
 	// MaxSmallSize is the size up to which a value never waits behind larger ones.
 	MaxSmallSize = 64 << 10
+	// responseCopyCount covers a value, its frame and the transport's copy of that.
+	responseCopyCount = 3
 
 	// While others wait, a connection must accept its responses within sendTimeout plus their size at minSendRate.
 	sendTimeout        = 2 * time.Second
@@ -39,13 +42,16 @@ const (
 type Budget struct {
 	scheduler   sched.Scheduler
 	memoryLimit int64
+	nodeBudget  *memorybudget.Budget
 	// accountCapacity is the half of a class that one connection may hold.
 	accountCapacity int64
-	available       [classCount]*sched.Semaphore
+	available       [classCount]*memorybudget.Pool
 	// overdrafts lets one response of each class exceed the capacity. Otherwise responses with several values could
 	// each hold a part of the class and wait for more.
 	overdrafts [classCount]*sched.Semaphore
-	keys       keyPools
+	// overdraftAccount counts the bytes of those responses.
+	overdraftAccount *memorybudget.Account
+	keys             keyPools
 
 	mutex    sync.Mutex
 	accounts []*Account
@@ -54,14 +60,20 @@ type Budget struct {
 	isMonitoring                bool
 }
 
-// New returns a Budget in which each class has 1/32 of memoryLimit. A response is copied up to twice on its way.
+// New returns a Budget in which each class has 1/32 of memoryLimit.
 func New(scheduler sched.Scheduler, memoryLimit int64) *Budget {
+	return NewWithin(nil, scheduler, memoryLimit)
+}
+
+// NewWithin is New for a Budget whose memory must also fit nodeBudget, unless that is nil.
+func NewWithin(nodeBudget *memorybudget.Budget, scheduler sched.Scheduler, memoryLimit int64) *Budget {
 	b := &Budget{scheduler: scheduler, memoryLimit: memoryLimit, accountCapacity: max(memoryLimit/64, kv.MaxValueSize) + 2*MaxSmallSize}
+	b.nodeBudget, b.overdraftAccount = nodeBudget, nodeBudget.NewAccount(responseCopyCount, 0)
 	for class := range classCount {
-		b.available[class] = sched.NewSemaphore(scheduler, 2*b.accountCapacity)
+		b.available[class] = nodeBudget.NewPool(scheduler, responseCopyCount, 2*b.accountCapacity)
 		b.overdrafts[class] = sched.NewSemaphore(scheduler, 1)
 	}
-	b.keys.initialize(scheduler, memoryLimit)
+	b.keys.initialize(nodeBudget, scheduler, memoryLimit)
 	return b
 }
 
@@ -75,8 +87,22 @@ func GetWriteMemoryLimit(memoryLimit int64) int64 {
 // GetMemoryLimit returns the argument of New.
 func (b *Budget) GetMemoryLimit() int64 { return b.memoryLimit }
 
+// GetNodeBudget returns the first argument of NewWithin. A nil Budget has none.
+func (b *Budget) GetNodeBudget() *memorybudget.Budget {
+	if b == nil {
+		return nil
+	}
+	return b.nodeBudget
+}
+
+// sharedSemaphore is a sched.Semaphore or a memorybudget.Pool.
+type sharedSemaphore interface {
+	TryAcquire(count int64) bool
+	Acquire(count int64, deadline time.Time) bool
+}
+
 // acquireShared waits for one of the budget's semaphores, and meanwhile has stalled connections closed.
-func (b *Budget) acquireShared(semaphore *sched.Semaphore, count int64, deadline time.Time) bool {
+func (b *Budget) acquireShared(semaphore sharedSemaphore, count int64, deadline time.Time) bool {
 	if semaphore.TryAcquire(count) {
 		return true
 	}

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/platform/memorybudget"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 )
 
@@ -45,22 +46,29 @@ func GetBatchMemorySize(keyCount int) int64 { return int64(keyCount) * keyMemory
 type keyPools struct {
 	immediateCapacity, queueCapacity int64
 	immediateSize                    atomic.Int64
+	immediateAccount                 *memorybudget.Account
 	fast, slow                       keyQueue
 	stallTimes                       [stallCauseCount]atomic.Pointer[time.Time]
 }
 
 type keyQueue struct {
-	available   *sched.Semaphore
+	available   *memorybudget.Pool
 	waiterCount atomic.Int64
 	// index selects one of Account.keyHolderCounts.
 	index int
 }
 
-func (p *keyPools) initialize(scheduler sched.Scheduler, memoryLimit int64) {
+func (p *keyPools) initialize(nodeBudget *memorybudget.Budget, scheduler sched.Scheduler, memoryLimit int64) {
 	memoryLimit = max(memoryLimit, minKeyMemoryLimit)
 	p.immediateCapacity, p.queueCapacity = memoryLimit/8, memoryLimit/16
 	p.slow.index = 1
-	p.fast.available, p.slow.available = sched.NewSemaphore(scheduler, p.queueCapacity), sched.NewSemaphore(scheduler, p.queueCapacity)
+	p.fast.available, p.slow.available = nodeBudget.NewPool(scheduler, 1, p.queueCapacity), nodeBudget.NewPool(scheduler, 1, p.queueCapacity)
+	p.immediateAccount = nodeBudget.NewPoolAccount(1, p.immediateCapacity)
+}
+
+func (p *keyPools) releaseImmediate(size int64) {
+	p.immediateSize.Add(-size)
+	p.immediateAccount.Add(-size)
 }
 
 // keyHolding is a reservation's part of the keyPools.
@@ -84,9 +92,10 @@ func (r *Reservation) TryAddKeyMemory(size int64) bool {
 	}
 	for {
 		usedSize := pools.immediateSize.Load()
-		if usedSize+size > capacity {
+		if usedSize+size > capacity || !pools.immediateAccount.CanAddAfter(0, size) {
 			return false
 		} else if pools.immediateSize.CompareAndSwap(usedSize, usedSize+size) {
+			pools.immediateAccount.Add(size)
 			r.keys.immediateSize += size
 			return true
 		}
@@ -134,7 +143,7 @@ func (r *Reservation) ShrinkKeys(neededSize int64) {
 		h.queuedSize = neededSize
 	}
 	if h.immediateSize > neededSize {
-		r.account.budget.keys.immediateSize.Add(neededSize - h.immediateSize)
+		r.account.budget.keys.releaseImmediate(h.immediateSize - neededSize)
 		h.immediateSize = neededSize
 	}
 }
@@ -182,7 +191,7 @@ func (r *Reservation) TryLeaveFastPool() bool {
 
 func (r *Reservation) releaseKeys() {
 	if r.keys.immediateSize > 0 {
-		r.account.budget.keys.immediateSize.Add(-r.keys.immediateSize)
+		r.account.budget.keys.releaseImmediate(r.keys.immediateSize)
 	}
 	r.setKeyQueue(nil, 0)
 	r.keys = keyHolding{}

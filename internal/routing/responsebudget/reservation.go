@@ -24,7 +24,9 @@ type Reservation struct {
 // holding is a reservation's part of one class.
 type holding struct {
 	heldSize, usedSize, refusedSize int64
-	hasOverdraft                    bool
+	// overdraftSize is the part of usedSize beyond heldSize.
+	overdraftSize int64
+	hasOverdraft  bool
 }
 
 // NewReservation returns an empty reservation, which may be used again after each Release.
@@ -129,6 +131,10 @@ func (r *Reservation) tryAddSize(class class, size int64, mayUseOverdraft bool) 
 		return false
 	}
 	h.usedSize += size
+	if addedSize := h.usedSize - h.heldSize - h.overdraftSize; addedSize > 0 {
+		r.account.budget.overdraftAccount.Add(addedSize)
+		h.overdraftSize += addedSize
+	}
 	return true
 }
 
@@ -202,6 +208,7 @@ func (r *Reservation) ReleaseValues() {
 		if h.hasOverdraft {
 			r.account.budget.overdrafts[class].Release(1)
 		}
+		r.account.budget.overdraftAccount.Add(-h.overdraftSize)
 		*h = holding{}
 	}
 }

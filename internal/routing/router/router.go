@@ -13,6 +13,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/platform/memorybudget"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/routing/directory"
 	"github.com/curlew-grid/tierkv/internal/routing/responsebudget"
@@ -35,6 +36,8 @@ type Options struct {
 	GetRecoveries func() *kv.Recoveries
 	// MemoryLimit sizes the budget of GetForwardingBudget. Zero selects the smallest.
 	MemoryLimit int64
+	// MemoryBudget, if set, also counts that budget.
+	MemoryBudget *memorybudget.Budget
 }
 
 // Router routes and retries operations. It is thread-safe.
@@ -79,7 +82,7 @@ type Router struct {
 // New returns a Router, which connects on demand. Its tasks end on Close or with the scheduler.
 func New(options Options) *Router {
 	r := &Router{options: options, scheduler: options.Scheduler, directory: options.Directory, wakeup: options.Scheduler.NewSignal()}
-	r.forwardingBudget = responsebudget.New(options.Scheduler, options.MemoryLimit)
+	r.forwardingBudget = responsebudget.NewWithin(options.MemoryBudget, options.Scheduler, options.MemoryLimit)
 	r.nodeAddresses.Store(&map[keyspace.NodeID]string{})
 	r.connections.Store(&map[string]*atomic.Pointer[connection]{})
 	r.sortConnections()

@@ -49,6 +49,7 @@ type session struct {
 	// acceptsPutBatches is that property of handler.
 	acceptsPutBatches bool
 	capacity          *sched.Semaphore
+	memory            sessionMemory
 	sendable          sched.Signal
 	// receivedSize is the last result of the stream's GetReceivedSize. Only the sender uses it.
 	receivedSize int64
@@ -79,7 +80,7 @@ func ServeStream(scheduler sched.Scheduler, stream Stream, handler kv.Handler) e
 	}
 	s := &session{
 		scheduler: scheduler, stream: stream, handler: handler, acceptsPutBatches: acceptsPutBatches,
-		capacity: sched.NewSemaphore(scheduler, sessionCapacity), sendable: scheduler.NewSignal(),
+		capacity: sched.NewSemaphore(scheduler, sessionCapacity), memory: newSessionMemory(stream), sendable: scheduler.NewSignal(),
 	}
 	senderFinished := scheduler.NewSignal()
 	scheduler.Go(func() {
@@ -90,7 +91,7 @@ func ServeStream(scheduler sched.Scheduler, stream Stream, handler kv.Handler) e
 	err := s.receiveRequests()
 	s.mutex.Lock()
 	s.isClosed = true
-	s.mutex.Unlock()
+	s.unlockAndNotify(false)
 	stream.Close()
 	s.sendable.Notify()
 	senderFinished.Wait(time.Time{})
@@ -102,6 +103,9 @@ type decodedFrame struct {
 	// calls includes puts.Call unless that batch is empty.
 	calls []*kv.Call
 	puts  kv.PutBatch
+	// refusals has the encoded responses of the refusalCount requests for which the node has no memory.
+	refusals     []byte
+	refusalCount int64
 }
 
 var decodedFrames = sync.Pool{New: func() any { return new(decodedFrame) }}
@@ -132,7 +136,7 @@ func (s *session) submitFrame(frame []byte) (err error) {
 	}
 	s.submitValidCalls(requests.calls)
 	clear(requests.calls)
-	requests.calls = requests.calls[:0]
+	requests.calls, requests.refusals, requests.refusalCount = requests.calls[:0], requests.refusals[:0], 0
 	requests.puts.Reset(nil)
 	decodedFrames.Put(requests)
 	return nil
@@ -149,6 +153,13 @@ func (s *session) admitFrame(frame []byte, requests *decodedFrame) error {
 	var context kv.FrameContext
 	var cache callCache
 	defer cache.flushCalls()
+	var pendingWeights classWeights
+	isAdmitted := false
+	defer func() {
+		if !isAdmitted {
+			releaseSharedAccounts(requests.calls)
+		}
+	}()
 	batch := &requests.puts
 	for lookahead := prefetch.NewLookahead(frame); reader.HasMore(); requestCount++ {
 		lookahead.Advance(reader.GetRemaining())
@@ -166,10 +177,16 @@ func (s *session) admitFrame(frame []byte, requests *decodedFrame) error {
 			}
 			continue
 		}
+		class, requestWeight := getMemoryClass(&request), getWeight(&request)
+		sharedAccount, hasMemory := s.memory.admitRequest(&request, class, requestWeight, &pendingWeights)
+		if !hasMemory {
+			requests.refuseRequest(tag)
+			continue
+		}
 		call := cache.takeCall()
 		call.Request, call.Tag = request, tag
 		call.detachFromFrame()
-		call.Completer, call.session, call.weight = call, s, getWeight(&call.Request)
+		call.Completer, call.session, call.weight, call.memoryClass, call.sharedAccount = call, s, requestWeight, class, sharedAccount
 		weight += call.weight
 		if call.isWrite = call.Kind.IsWrite(); call.isWrite {
 			writeCount++
@@ -182,10 +199,11 @@ func (s *session) admitFrame(frame []byte, requests *decodedFrame) error {
 	if err := reader.GetError(); err != nil {
 		return err
 	}
-	for i := range batch.Puts {
-		weight += getPutWeight(1, batch.Puts[i].GetDataSize())
-	}
-	if !s.capacity.Acquire(weight, s.scheduler.Now().Add(admissionTimeout)) {
+	putCount, putWeight := s.memory.admitPuts(batch.Puts, &pendingWeights)
+	requests.refusePuts(putCount)
+	s.memory.addWeights(&pendingWeights, 1)
+	if isAdmitted = s.capacity.Acquire(weight+putWeight+requests.refusalCount*refusalWeight, s.scheduler.Now().Add(admissionTimeout)); !isAdmitted {
+		s.memory.addWeights(&pendingWeights, -1)
 		return errors.New("the stream has too many unanswered requests")
 	}
 	s.mutex.Lock()
@@ -193,7 +211,13 @@ func (s *session) admitFrame(frame []byte, requests *decodedFrame) error {
 	s.unansweredCount += requestCount
 	s.writeCount += writeCount + len(batch.Puts)
 	s.isFrameAnnounced = requestCount == 0
-	if s.isSenderIdle {
+	if requests.refusalCount > 0 {
+		s.completed.acknowledgements = append(s.completed.acknowledgements, requests.refusals...)
+		s.completed.acknowledgementCount += requests.refusalCount
+		s.completed.acknowledgedWeight += requests.refusalCount * refusalWeight
+		s.hasCompletedRead = true
+	}
+	if s.isSenderIdle || requests.refusalCount > 0 {
 		s.isSenderIdle = false
 		s.sendable.Notify()
 	}
@@ -218,6 +242,7 @@ func (s *session) submitValidCalls(calls []*kv.Call) {
 
 func (s *session) sendResponses() {
 	var batch responseBatch
+	defer s.memory.releaseBatch(&batch)
 	for {
 		var isOpen bool
 		if batch, isOpen = s.waitForResponses(batch); !isOpen {
@@ -233,6 +258,7 @@ func (s *session) sendResponses() {
 			}
 		}
 		clear(batch.calls)
+		s.memory.releaseBatch(&batch)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/prefetch"
+	"github.com/curlew-grid/tierkv/internal/platform/memorybudget"
 )
 
 // maxRunCount bounds the calls that one hold of a session's mutex completes, and the loads that a short run wastes.
@@ -14,7 +15,10 @@ type sessionCall struct {
 	kv.Call
 	session *session
 	weight  int64
-	isWrite bool
+	// sharedAccount, unless nil, counts the call instead of the session's account of memoryClass.
+	sharedAccount *memorybudget.Account
+	memoryClass   memoryClass
+	isWrite       bool
 	// isInline is set if buffer holds the key and value, which is so for a small unconditional write.
 	isInline bool
 	buffer   [inlineWriteSize]byte
@@ -26,6 +30,8 @@ type responseBatch struct {
 	// acknowledgements has the encoded responses of inline writes. Their calls are free, so the sender's core never loads them.
 	acknowledgements                         []byte
 	acknowledgementCount, acknowledgedWeight int64
+	// heldWeights is what all responses hold of the session's accounts.
+	heldWeights classWeights
 }
 
 func (b *responseBatch) getCount() int { return len(b.calls) + int(b.acknowledgementCount) }
@@ -67,6 +73,13 @@ func (s *session) addCompleted(call *sessionCall) (needsSender bool) {
 	} else if !s.hasCompletedRead {
 		s.hasCompletedRead, needsSender = true, true
 	}
+	if call.sharedAccount != nil {
+		// A client that reads no responses must not hold the memory of other streams.
+		call.Value, call.Expected, call.Key, call.End = nil, nil, nil, nil
+		call.releaseSharedAccount()
+	} else {
+		s.completed.heldWeights[call.memoryClass] += call.weight
+	}
 	if batch, response := &s.completed, &call.Response; call.isInline && response.Status == kv.StatusOK && response.Route == nil {
 		batch.acknowledgements = kv.AppendResponse(batch.acknowledgements, call.Tag, response)
 		batch.acknowledgementCount++
@@ -80,6 +93,9 @@ func (s *session) addCompleted(call *sessionCall) (needsSender bool) {
 }
 
 func (s *session) unlockAndNotify(needsSender bool) {
+	if s.isClosed {
+		s.memory.releaseBatch(&s.completed)
+	}
 	s.mutex.Unlock()
 	if needsSender {
 		s.sendable.Notify()

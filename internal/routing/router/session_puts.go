@@ -16,6 +16,7 @@ func (s *session) CompletePuts(tags []uint32, dataSize int, response *kv.Respons
 	}
 	batch.acknowledgementCount += int64(len(tags))
 	batch.acknowledgedWeight += getPutWeight(len(tags), dataSize)
+	batch.heldWeights[memoryPlainWrite] += getPutWeight(len(tags), dataSize)
 	s.writeCount -= len(tags)
 	s.unlockAndNotify(s.pacer.needsSender(previousCount, batch.getCount()))
 }
@@ -28,5 +29,6 @@ func (s *session) DetachPut(tag uint32, dataSize int, request *kv.Request) *kv.C
 	call.Request, call.Tag = *request, uint64(tag)
 	call.detachFromFrame()
 	call.Completer, call.session, call.weight, call.isWrite = call, s, getPutWeight(1, dataSize), true
+	call.memoryClass = memoryPlainWrite
 	return &call.Call
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/platform/memorybudget"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/platform/transport"
@@ -65,6 +66,8 @@ type Environment struct {
 	Logger     *slog.Logger
 	// RemoveVolatileFile, which may be nil, removes a file from the VolatileFS of an earlier Config.DirectoryLocation.
 	RemoveVolatileFile func(directoryLocation, name string) error
+	// MemoryBudget, which may be nil, counts the memory of all requests. It follows the heap of the process.
+	MemoryBudget *memorybudget.Budget
 	// IsStopRequested, if set, makes a Start that waits for the bucket return ownership.ErrStopRequested.
 	IsStopRequested func() bool
 	// NewWriteAuthorizer is auth.NewWriteAuthorizer, whose package uses the real clock and files. If it is nil, writes with credentials are refused.

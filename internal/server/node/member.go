@@ -155,7 +155,7 @@ func (n *Node) openReplicas(m *member, records map[string][]byte, isNew bool) (e
 	m.Manager, err = multiraft.Open(multiraft.Options{
 		NodeID: m.identity.NodeID, WorkerCount: config.WorkerCount, ActiveVersion: m.versions.active,
 		Admission: controller, MaxOpenTableFiles: config.MaxOpenTableFiles,
-		MemoryLimit: config.MemoryLimit, DiskLimit: config.DiskLimit, Tuning: config.Tuning.Raft,
+		MemoryLimit: config.MemoryLimit, MemoryBudget: environment.MemoryBudget, DiskLimit: config.DiskLimit, Tuning: config.Tuning.Raft,
 		Scheduler: environment.Scheduler, FS: environment.FS, Ballast: n.ballast, Checkpoints: n.checkpoints, Router: n.router, Directory: n.router.GetDirectory(),
 		Logger: logger, Metrics: n.metrics, System: m.systemCache, OnFailure: n.reportFailure, RetiredBytes: retiredBytes,
 		RevokeAnswers: m.guard.RevokeAnswers, RecordLostWrites: m.recordLostWrites, ReauthorizeWrite: n.newWriteAuthorizer(),

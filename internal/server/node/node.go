@@ -69,6 +69,7 @@ func Start(config Config, environment Environment) (*Node, error) {
 	config.MemoryLimit = cmp.Or(config.MemoryLimit, DefaultMemoryLimit)
 	config.Tuning.Cold.MetadataMemoryBytes = cmp.Or(config.Tuning.Cold.MetadataMemoryBytes, config.MemoryLimit/12)
 	config.Tuning.Cold.ReadAheadBytes = cmp.Or(config.Tuning.Cold.ReadAheadBytes, config.MemoryLimit/16)
+	config.Tuning.Cold.MemoryBudget = environment.MemoryBudget
 	config.Tuning.Tiering.ObjectSize = cmp.Or(config.Tuning.Tiering.ObjectSize, tiering.ChooseObjectSize(config.MemoryLimit))
 	config.WorkerCount = cmp.Or(config.WorkerCount, max(parallelism.GetCoreCount()*3/4, 1))
 	scheduler := environment.Scheduler
@@ -79,10 +80,11 @@ func Start(config Config, environment Environment) (*Node, error) {
 	for i := range n.token {
 		n.token[i] = byte(scheduler.Random().Uint32())
 	}
-	n.responses = responsebudget.New(scheduler, config.MemoryLimit)
+	n.responses = responsebudget.NewWithin(environment.MemoryBudget, scheduler, config.MemoryLimit)
 	n.router = router.New(router.Options{
 		Scheduler: scheduler, Dialer: environment.Dialer, Endpoints: config.Join, Directory: directory.New(),
 		Local: n, LocalAddress: config.Address, GetAddress: n.getAddress, GetRecoveries: n.getRecoveries, MemoryLimit: config.MemoryLimit,
+		MemoryBudget: environment.MemoryBudget,
 	})
 	n.bootstrap = &bootstrap.Guard{
 		Router: n.router, Address: config.Address, JoinAddresses: config.Join, Token: n.token, GetMembership: n.getMembership,

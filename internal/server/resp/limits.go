@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/platform/memorybudget"
 )
 
 const (
@@ -56,17 +57,17 @@ type limitedConnection struct {
 	net.Conn
 	ctx             context.Context //nolint:containedctx // Read and Write take no context.
 	shutdownTimeout time.Duration
-	budget          *semaphore.Weighted
+	budget          memorybudget.Semaphore
 	// maxReservedSize, unless zero, is the capacity of budget. A larger buffer takes the overdraft.
 	maxReservedSize int
 	// pipelineBudget is nil if there is no limit.
-	pipelineBudget *semaphore.Weighted
+	pipelineBudget memorybudget.Semaphore
 	// overdraft lets one connection's buffer grow beyond budget. Otherwise each could hold a part of it and wait for more.
 	overdraft    *semaphore.Weighted
 	hasOverdraft bool
 	// backlog has, in order, all input that was read ahead of the session. A blocked write fills it only once isAuthenticated returns true.
 	backlog          [][]byte
-	backlogBudget    *semaphore.Weighted
+	backlogBudget    memorybudget.Semaphore
 	spareBacklogSize int64
 	isAuthenticated  func() bool
 	abandonment      abandonmentMonitor

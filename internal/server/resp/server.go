@@ -25,6 +25,8 @@ const (
 	StopTimeout = stopTimeoutFactor*DefaultTimeout + 2*lingerTimeout
 	// acceptBackoff follows a failed accept, such as one at the limit of open files.
 	acceptBackoff = 100 * time.Millisecond
+	// inputCopyCount covers a buffered write and its forwarded copies.
+	inputCopyCount = 2
 )
 
 // Serve accepts connections until ctx ends. Then it answers the commands in progress, closes the listener and the connections, and returns.
@@ -46,13 +48,15 @@ func serveSessions(
 ) error {
 	var sessions sync.WaitGroup
 	memoryLimit := clusterRouter.GetForwardingBudget().GetMemoryLimit()
-	budget, overdraft := semaphore.NewWeighted(getLargeBufferBudget(memoryLimit)), semaphore.NewWeighted(1)
+	nodeBudget := clusterRouter.GetForwardingBudget().GetNodeBudget()
+	budget, overdraft := nodeBudget.NewSemaphore(inputCopyCount, getLargeBufferBudget(memoryLimit)), semaphore.NewWeighted(1)
 	backlogSize := getMemoryShare(clusterRouter, 16, maxBacklogSize)
-	backlogBudget := semaphore.NewWeighted(backlogSize)
+	backlogBudget := nodeBudget.NewSemaphore(1, backlogSize)
 	pinBudgetSize := getMemoryShare(clusterRouter, 32, maxPinBudgetSize)
 	pinBudget := semaphore.NewWeighted(pinBudgetSize)
 	writeBudget := newWriteBudget(getWriteMemoryShare(memoryLimit, 16, maxWriteBudgetSize))
-	pipelineBudget := semaphore.NewWeighted(getWriteMemoryShare(memoryLimit, 32, maxConnectionCount*pipelineBufferSize))
+	writeBudget.total = nodeBudget.NewSemaphore(inputCopyCount, writeBudget.totalSize)
+	pipelineBudget := nodeBudget.NewSemaphore(1, getWriteMemoryShare(memoryLimit, 32, maxConnectionCount*pipelineBufferSize))
 	connectionLimit := getConnectionLimit(memoryLimit)
 	defer sessions.Wait()
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()

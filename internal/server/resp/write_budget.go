@@ -3,6 +3,7 @@ package resp
 import (
 	"golang.org/x/sync/semaphore"
 
+	"github.com/curlew-grid/tierkv/internal/platform/memorybudget"
 	"github.com/curlew-grid/tierkv/internal/routing/responsebudget"
 )
 
@@ -16,10 +17,14 @@ const (
 // writeBudget is separate from the pools for keys so that clients that only read cannot hold it.
 // A mixed batch has a command other than an unconditional write of one key, so it can wait for the bucket or for
 // its client to read values, and keeps its steps meanwhile. It reserves in both semaphores, and so cannot exhaust total.
-type writeBudget struct{ total, mixed *semaphore.Weighted }
+type writeBudget struct {
+	total, mixed memorybudget.Semaphore
+	totalSize    int64
+}
 
 func newWriteBudget(mixedSize int64) *writeBudget {
-	return &writeBudget{total: semaphore.NewWeighted(mixedSize + mixedSize/4), mixed: semaphore.NewWeighted(mixedSize)}
+	totalSize := mixedSize + mixedSize/4
+	return &writeBudget{total: semaphore.NewWeighted(totalSize), totalSize: totalSize, mixed: semaphore.NewWeighted(mixedSize)}
 }
 
 // writeReservation covers the writes of one batch. Without a budget, it never refuses.

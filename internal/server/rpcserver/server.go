@@ -16,6 +16,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/routing/responsebudget"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 	"github.com/curlew-grid/tierkv/internal/routing/rpc"
 	"github.com/curlew-grid/tierkv/internal/server/auth"
@@ -38,7 +39,9 @@ func NewServer(scheduler sched.Scheduler, handler kv.Handler, options ...grpc.Se
 		// By default a server drops a client that pings more often than every 5 minutes, with its calls in progress.
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Nanosecond, PermitWithoutStream: true}),
 	}, options...)...)
-	tierkvv1.RegisterBatchServer(server, &batchService{scheduler: scheduler, handler: handler})
+	tierkvv1.RegisterBatchServer(server, &batchService{
+		scheduler: scheduler, handler: handler, memory: router.NewRequestMemory(responsebudget.FindBudget(handler).GetNodeBudget()),
+	})
 	return server
 }
 
@@ -46,6 +49,7 @@ type batchService struct {
 	tierkvv1.UnimplementedBatchServer
 	scheduler sched.Scheduler
 	handler   kv.Handler
+	memory    *router.RequestMemory
 }
 
 func (s *batchService) Exchange(stream tierkvv1.Batch_ExchangeServer) error {
@@ -57,7 +61,7 @@ func (s *batchService) Exchange(stream tierkvv1.Batch_ExchangeServer) error {
 		recorder, authorize := NewRecorder(stream.Context(), "stream")
 		handler = recorder.NewHandler(handler, authorize)
 	}
-	err := router.ServeStream(s.scheduler, &serverStream{stream: stream}, handler)
+	err := router.ServeStream(s.scheduler, &serverStream{stream: stream, memory: s.memory}, handler)
 	if _, isUnsupported := errors.AsType[*version.UnsupportedError](err); isUnsupported {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	} else if !errors.Is(err, io.EOF) {
@@ -70,6 +74,7 @@ type serverStream struct {
 	stream   tierkvv1.Batch_ExchangeServer
 	received rpc.BorrowedFrame
 	sent     tierkvv1.Frame
+	memory   *router.RequestMemory
 }
 
 func (s *serverStream) Send(frame []byte) error {
@@ -97,6 +102,11 @@ func (s *serverStream) GetReceivedSize() int64 {
 		}
 	}
 	return 0
+}
+
+// GetRequestMemory implements router.BudgetedStream.
+func (s *serverStream) GetRequestMemory() (memory *router.RequestMemory, isNode bool) {
+	return s.memory, isFromNode(s.stream.Context())
 }
 
 // Abort closes the stream's connection, if the server's credentials expose it.

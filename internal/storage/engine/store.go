@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/curlew-grid/tierkv/internal/platform/memorybudget"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
 	"github.com/curlew-grid/tierkv/internal/storage/pagecache"
@@ -44,6 +45,8 @@ type Options struct {
 	Overflow OverflowStore
 	// MetadataCacheBytes bounds the memory of table indexes and filters.
 	MetadataCacheBytes int64
+	// MemoryBudget, if set, can lower that bound.
+	MemoryBudget *memorybudget.Budget
 	// MaxOpenFiles bounds the file descriptors that stay open between reads.
 	MaxOpenFiles int
 	// BlockSize overrides the block size of table.HotOptions.
@@ -152,7 +155,7 @@ func newStore(options Options) *Store {
 	store := &Store{
 		options:       options,
 		openFiles:     fileCache{capacity: cmp.Or(options.MaxOpenFiles, defaultMaxOpenFiles), entries: map[FileID]*openFile{}},
-		pages:         pagecache.New[pageKey](options.MetadataCacheBytes),
+		pages:         pagecache.NewWithin[pageKey](options.MemoryBudget, options.MetadataCacheBytes),
 		reclaimSignal: options.Scheduler.NewSignal(),
 		reclaimMutex:  sched.NewMutex(options.Scheduler),
 		files:         map[FileID]*hotFile{},

@@ -12,6 +12,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/bytepool"
 	"github.com/curlew-grid/tierkv/internal/base/prefetch"
+	"github.com/curlew-grid/tierkv/internal/platform/memorybudget"
 )
 
 // A chunk holds 1/minChunkCount of the capacity, and at most maxChunkSize. A larger value gets a chunk of its own.
@@ -54,8 +55,9 @@ const hintStartBits = 18
 
 // Cache is thread-safe and never blocks. K should hold no pointers.
 type Cache[K comparable] struct {
-	capacity, chunkSize int64
-	allocatedBytes      atomic.Int64
+	chunkSize int64
+	// capacity changes only under mutex.
+	capacity, allocatedBytes atomic.Int64
 
 	mutex       sync.RWMutex
 	slots       map[K]slot
@@ -66,7 +68,24 @@ type Cache[K comparable] struct {
 
 // New returns an empty cache that allocates up to capacity bytes for values.
 func New[K comparable](capacity int64) *Cache[K] {
-	return &Cache[K]{capacity: capacity, chunkSize: min(capacity/minChunkCount, maxChunkSize), slots: map[K]slot{}}
+	c := &Cache[K]{chunkSize: min(capacity/minChunkCount, maxChunkSize), slots: map[K]slot{}}
+	c.capacity.Store(capacity)
+	return c
+}
+
+// NewWithin is New for a cache that shrinks while budget is short of memory.
+func NewWithin[K comparable](budget *memorybudget.Budget, capacity int64) *Cache[K] {
+	c := New[K](capacity)
+	memorybudget.AddCache(budget, c, capacity, (*Cache[K]).setCapacity)
+	return c
+}
+
+func (c *Cache[K]) setCapacity(capacity int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for c.capacity.Store(capacity); c.allocatedBytes.Load() > capacity; {
+		c.evictOldestChunk()
+	}
 }
 
 // GetAllocatedBytes returns the size of all chunks.
@@ -155,7 +174,7 @@ func (c *Cache[K]) isNearEviction(s slot) bool {
 }
 
 // IsFull reports whether another chunk would evict one.
-func (c *Cache[K]) IsFull() bool { return c.allocatedBytes.Load()+c.chunkSize > c.capacity }
+func (c *Cache[K]) IsFull() bool { return c.allocatedBytes.Load()+c.chunkSize > c.capacity.Load() }
 
 // Insert returns a copy of value, which the caller releases. The copy is cached unless it exceeds the capacity.
 // If key already has a value, that one may be kept and returned instead.
@@ -163,7 +182,7 @@ func (c *Cache[K]) Insert(key K, value []byte) Page { return c.InsertHinted(key,
 
 // InsertHinted is Insert with the hint of key, which it updates.
 func (c *Cache[K]) InsertHinted(key K, hint *Hint, value []byte) Page {
-	if int64(len(value)) > c.capacity {
+	if int64(len(value)) > c.capacity.Load() {
 		return Page{Data: bytes.Clone(value)}
 	}
 	c.mutex.Lock()
@@ -190,7 +209,8 @@ func (c *Cache[K]) reserveSpace(length int) *chunk[K] {
 		}
 	}
 	size := max(c.chunkSize, int64(length))
-	for c.allocatedBytes.Load()+size > c.capacity {
+	// A lowered capacity may be below size.
+	for c.allocatedBytes.Load() > max(c.capacity.Load()-size, 0) {
 		c.evictOldestChunk()
 	}
 	added := new(chunk[K])

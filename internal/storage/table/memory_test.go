@@ -1,7 +1,10 @@
 package table
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/hex"
+	"io"
 	"math/rand/v2"
 	"runtime"
 	"strings"
@@ -62,4 +65,35 @@ func TestMergeOfLargeValuesMatchesModel(t *testing.T) {
 		}
 		requireEntries(t, Merge(direction, inputs...), selectEntries(newest, span, direction))
 	})
+}
+
+func TestIncompressibleLargeValueIsWrittenWithoutCopy(t *testing.T) {
+	random := make([]byte, 4<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(random)
+	entries := map[string]testEntry{}
+	for key, value := range map[string]string{
+		"a": "1", "ab": string(random), "abc": "2", strings.Repeat("b", 200): string(random[1:]), "c": hex.EncodeToString(random[:1<<20]), "d": string(random[:2<<20]),
+	} {
+		entries[key] = testEntry{key: key, value: value}
+	}
+	if isIncompressible([]byte(entries["c"].value)) || isIncompressible(bytes.Repeat(random[:1000], 2000)) {
+		t.Error("a compressible value would be stored as it is")
+	}
+	for _, options := range []WriterOptions{HotOptions, ColdOptions} {
+		table := buildTable(t, entries, options)
+		requireEntries(t, table.newIterator(keyspace.Span{}, Reverse), selectEntries(entries, keyspace.Span{}, Reverse))
+		for key, entry := range entries {
+			if value, _, err := table.getValue(key); err != nil || string(value) != entry.value {
+				t.Errorf("key %q has %d other bytes, with the error %v", key, len(value), err)
+			}
+		}
+		writer := NewWriter(io.Discard, options)
+		var before, after runtime.MemStats
+		measureLiveHeap()
+		runtime.ReadMemStats(&before)
+		writer.Add([]byte("a"), random, false)
+		if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > 2<<20 {
+			t.Errorf("Add allocated %d bytes", after.TotalAlloc-before.TotalAlloc)
+		}
+	}
 }

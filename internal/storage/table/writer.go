@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/bits"
 
+	"github.com/curlew-grid/tierkv/internal/base/bytepool"
 	"github.com/curlew-grid/tierkv/internal/base/codec"
 	"github.com/curlew-grid/tierkv/internal/base/columnar"
 )
@@ -187,13 +188,17 @@ func (w *Writer) Add(key, value []byte, isTombstone bool) {
 // addRow adds an entry to the open row block.
 func (w *Writer) addRow(key, value []byte, isTombstone, isOutOfOrder bool, sharedLength int) {
 	// A read of a small entry must not decompress a large neighbour.
-	if len(value) > max(w.options.BlockSize, maxSharedValueSize) && len(w.entries) > 0 {
+	isLarge := len(value) > max(w.options.BlockSize, maxSharedValueSize)
+	if isLarge && len(w.entries) > 0 {
 		w.finishBlock()
 	}
 	if w.lastKey = w.index.addKey(key, sharedLength, len(w.entries) == 0, isOutOfOrder); len(w.entries) == 0 {
 		sharedLength = 0
 	}
 	w.index.addValue(key, value, isTombstone)
+	if isLarge && w.tryWriteLargeValue(key, value) {
+		return
+	}
 	w.entries = appendEntry(w.entries, key, value, isTombstone, sharedLength)
 	w.encoder.addRow(len(w.entries), len(key), len(value))
 	w.blockDataBytes += len(key) + len(value)
@@ -214,7 +219,7 @@ func (w *Writer) finishBlock() {
 	if w.unyieldedBytes += w.blockDataBytes; w.unyieldedBytes >= min(yieldBlockCount*w.options.BlockSize, maxUnyieldedBytes) {
 		w.yieldIfSet()
 	}
-	w.entries, w.blockDataBytes = w.entries[:0], 0
+	w.entries, w.stored, w.blockDataBytes = bytepool.Reset(w.entries), bytepool.Reset(w.stored), 0
 }
 
 func (w *Writer) writeStoredBlock() {

@@ -46,23 +46,26 @@ func setGroupHeader(group []byte, first Sequence) {
 	binary.LittleEndian.PutUint64(group[9:], uint64(first))
 }
 
+// maxIncompressibleBytes at the start of a group end its compression, which would take a second copy of a large value.
+const maxIncompressibleBytes = 512 << 10
+
 // compressGroup returns a compressed copy of group in buffer, if that saves enough to be worth decoding. Disk bandwidth is what limits a busy log.
 func compressGroup(buffer, group []byte) (stored []byte, isCompressed bool) {
 	records := group[groupHeaderSize:]
 	if len(group) < minCompressedBytes {
 		return buffer, false
 	}
-	// The blocks are encoded behind the room for their concatenation.
-	maxBytes := (len(records)/compressionBlockBytes + 1) * s2.MaxEncodedLen(compressionBlockBytes)
-	buffer = bytepool.Grow(append(buffer[:0], group[:groupHeaderSize]...), 2*maxBytes)
-	blocks, free := make([][]byte, 0, 32), buffer[groupHeaderSize+maxBytes:cap(buffer)]
-	for part := range slices.Chunk(records, compressionBlockBytes) {
-		block := s2.Encode(free, part)
-		blocks, free = append(blocks, block), free[len(block):]
-	}
-	buffer, err := s2.ConcatBlocks(buffer, blocks...)
-	if err != nil {
-		return nil, false
+	// An S2 block is its decoded size and a sequence of elements, so the elements of the parts follow one size.
+	buffer = binary.AppendUvarint(append(buffer[:0], group[:groupHeaderSize]...), uint64(len(records)))
+	for offset := 0; offset < len(records); offset += compressionBlockBytes {
+		if offset >= maxIncompressibleBytes && len(buffer) > offset-offset/64 {
+			return buffer, false
+		}
+		part := records[offset:min(offset+compressionBlockBytes, len(records))]
+		buffer = bytepool.Grow(buffer, s2.MaxEncodedLen(len(part)))
+		block := s2.Encode(buffer[len(buffer):cap(buffer)], part)
+		_, sizeLength := binary.Uvarint(block)
+		buffer = append(buffer, block[sizeLength:]...)
 	}
 	buffer[0] |= compressedFlag
 	binary.LittleEndian.PutUint64(buffer[1:], uint64(len(buffer)))

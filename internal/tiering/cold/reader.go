@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/platform/memorybudget"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/storage/blockcache"
@@ -31,6 +32,8 @@ type Options struct {
 	WarmingInterval time.Duration
 	// MetadataMemoryBytes bounds the index pages in memory. The default is 64 MiB.
 	MetadataMemoryBytes int64
+	// MemoryBudget, if set, can shrink the caches in memory.
+	MemoryBudget *memorybudget.Budget
 	// ReadAheadBytes bounds what all scans read ahead. Half as much is kept between pages. The default is 64 MiB.
 	ReadAheadBytes int64
 }
@@ -81,8 +84,8 @@ func newReader(services *nodeapi.Services, options Options) *Reader {
 	options.WarmingInterval = cmp.Or(options.WarmingInterval, time.Second)
 	options.ReadAheadBytes = cmp.Or(options.ReadAheadBytes, 64<<20)
 	r := &Reader{services: services, options: options, metrics: newMetrics(services.Metrics), fetches: map[extent]*fetch{}}
-	r.pages = pagecache.New[blockcache.Key](cmp.Or(options.MetadataMemoryBytes, 64<<20))
-	r.retainedBlocks.cache = pagecache.New[blockcache.Key](options.ReadAheadBytes / 2)
+	r.pages = pagecache.NewWithin[blockcache.Key](options.MemoryBudget, cmp.Or(options.MetadataMemoryBytes, 64<<20))
+	r.retainedBlocks.cache = pagecache.NewWithin[blockcache.Key](options.MemoryBudget, options.ReadAheadBytes/2)
 	r.readAhead.capacity = options.ReadAheadBytes
 	r.readAhead.permits = sched.NewSemaphore(services.Scheduler, options.ReadAheadBytes)
 	return r

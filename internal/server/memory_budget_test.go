@@ -1,0 +1,305 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/iotest"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
+	"github.com/curlew-grid/tierkv/internal/platform/memorybudget"
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/platform/transport"
+	"github.com/curlew-grid/tierkv/internal/routing/responsebudget"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/routing/rpc"
+	"github.com/curlew-grid/tierkv/internal/server/rpctest"
+)
+
+// holdingNode answers no request until completeCalls.
+type holdingNode struct {
+	modelNode
+	budget    *memorybudget.Budget
+	responses *responsebudget.Budget
+	address   string
+
+	mutex sync.Mutex
+	calls []*kv.Call
+}
+
+func (n *holdingNode) GetResponseBudget() *responsebudget.Budget { return n.responses }
+func (*holdingNode) AcceptsPutBatches() bool                     { return true }
+
+func (n *holdingNode) Submit(calls []*kv.Call) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, call := range calls {
+		if call.Batch == nil {
+			n.calls = append(n.calls, call)
+			continue
+		}
+		for _, put := range call.Batch.Puts {
+			call.SelectPut(&put)
+			n.calls = append(n.calls, call.Batch.Completer.DetachPut(put.Tag, put.GetDataSize(), &call.Request))
+		}
+	}
+}
+
+func (n *holdingNode) measureCalls() (count, size int) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, call := range n.calls {
+		size += call.EstimateSize() + 256
+	}
+	return len(n.calls), size
+}
+
+func (n *holdingNode) completeCalls() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, call := range n.calls {
+		call.Complete(kv.Response{})
+	}
+	n.calls = nil
+}
+
+// startHoldingNode serves a node whose own router reaches nothing, so that unary calls wait too.
+func startHoldingNode(t *testing.T, softLimit int64) *holdingNode {
+	const memoryLimit = 128 << 20
+	listener, scheduler := rpctest.Listen(t), sched.NewReal()
+	n := &holdingNode{budget: memorybudget.New(softLimit), address: listener.Addr().String()}
+	n.responses = responsebudget.NewWithin(n.budget, scheduler, memoryLimit)
+	n.router = router.New(router.Options{Scheduler: scheduler, MemoryLimit: memoryLimit, MemoryBudget: n.budget})
+	t.Cleanup(n.router.Close)
+	server := NewGRPC(t.Context(), n, nil)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	return n
+}
+
+func (n *holdingNode) dialGRPC(t *testing.T) *grpc.ClientConn {
+	connection, err := grpc.NewClient("passthrough:///"+n.address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	testcheck.RequireNoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	return connection
+}
+
+func waitForCondition(t *testing.T, description string, isMet func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !isMet(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out waiting until %s", description)
+		}
+	}
+}
+
+func countRefusals(stream router.Stream, count *atomic.Int64) {
+	for frame, err := stream.Receive(); err == nil; frame, err = stream.Receive() {
+		for _, reader, _ := kv.OpenFrame(frame); reader.HasMore(); {
+			var response kv.Response
+			if kv.ReadResponse(&reader, &response); response.IsOverloaded() {
+				count.Add(1)
+			}
+		}
+	}
+}
+
+func TestRequestsOfAllStreamsFitTheBudgetAndAreReleased(t *testing.T) {
+	const streamCount = 12
+	for name, load := range map[string]struct {
+		request      kv.Request
+		requestCount int
+	}{
+		"small puts":  {kv.Request{Kind: kv.KindPut, Key: []byte("k"), Value: make([]byte, 500)}, 1000},
+		"gets":        {kv.Request{Kind: kv.KindGet, Key: []byte("k")}, 2000},
+		"medium puts": {kv.Request{Kind: kv.KindPut, Key: []byte("k"), Value: make([]byte, 50_000)}, 20},
+		"large puts":  {kv.Request{Kind: kv.KindPut, Key: []byte("k"), Value: make([]byte, 1<<20)}, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node, frame := startHoldingNode(t, 30<<20), kv.BeginFrame(nil, 0)
+			for index := range load.requestCount {
+				frame = kv.AppendRequest(frame, uint64(index+1), &load.request)
+			}
+			frame = kv.FinishFrame(frame)
+			var refusalCount atomic.Int64
+			var streams []router.Stream
+			for index := range streamCount {
+				stream, err := rpc.Dialer{}.Dial(node.address)
+				testcheck.RequireNoError(t, err, stream.Send(frame))
+				streams = append(streams, stream)
+				go countRefusals(stream, &refusalCount)
+				waitForCondition(t, "each request is held or refused", func() bool {
+					heldCount, _ := node.measureCalls()
+					return heldCount+int(refusalCount.Load()) == (index+1)*load.requestCount
+				})
+			}
+			if count, size := node.measureCalls(); count == 0 || int64(size) > node.budget.GetCapacity()/3+streamCount*8<<10 {
+				t.Errorf("the node holds %d calls of %d bytes, expected up to a third of %d", count, size, node.budget.GetCapacity())
+			}
+			// Half of the streams end before their calls.
+			for index, stream := range streams {
+				if index == streamCount/2 {
+					node.completeCalls()
+				}
+				stream.Close()
+			}
+			waitForCondition(t, "all memory is released", func() bool { return node.budget.GetUsedSize() == 0 })
+		})
+	}
+}
+
+func TestUnaryGetsOfAllConnectionsFitTheBudget(t *testing.T) {
+	const connectionCount, callCount, maxHeldCount = 5, 200, 100
+	node := startHoldingNode(t, maxHeldCount*callMemorySize*100/40)
+	ctx, cancel := context.WithCancel(t.Context())
+	var refusalCount atomic.Int64
+	var callers sync.WaitGroup
+	for range connectionCount {
+		service := tierkvv1.NewKVClient(node.dialGRPC(t))
+		for range callCount {
+			callers.Go(func() {
+				if _, err := service.Get(ctx, &tierkvv1.GetRequest{Key: []byte("k")}); status.Convert(err).Message() == noCallMemoryMessage {
+					refusalCount.Add(1)
+				}
+			})
+		}
+	}
+	waitForCondition(t, "the excess is refused", func() bool {
+		return refusalCount.Load() >= connectionCount*(callCount-guaranteedCallCount)-maxHeldCount
+	})
+	_, err := grpc_health_v1.NewHealthClient(node.dialGRPC(t)).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	requireCode(t, err, codes.OK)
+	cancel()
+	callers.Wait()
+	waitForCondition(t, "all memory is released", func() bool { return node.budget.GetUsedSize() == 0 })
+}
+
+// A refusal for the cluster takes the path of one for credentials. Only a call that gRPC does not retain gets to an unknown method's answer.
+func TestCallsRefusedForTheirHeadersAreNotRetained(t *testing.T) {
+	connection := startHoldingNode(t, 100<<20).dialGRPC(t)
+	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(t.Context(), clusterHeader, "other"), 1000*time.Hour)
+	defer cancel()
+	for _, expected := range []codes.Code{codes.Unavailable, codes.Unimplemented} {
+		requireCode(t, connection.Invoke(ctx, "/tierkv.v1.KV/Unknown", &tierkvv1.GetRequest{}, &tierkvv1.GetResponse{}), expected)
+	}
+	_, putErr := tierkvv1.NewKVClient(connection).Put(ctx, &tierkvv1.PutRequest{})
+	_, checkErr := grpc_health_v1.NewHealthClient(connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	stream, err := tierkvv1.NewBatchClient(connection).Exchange(ctx)
+	testcheck.RequireNoError(t, err)
+	_, streamErr := stream.Recv()
+	for _, err := range []error{putErr, checkErr, streamErr} {
+		if status.Convert(err).Message() != "the node is in no cluster yet" {
+			t.Errorf("the error is %v, expected the refusal", err)
+		}
+	}
+}
+
+func TestLargeMessageWaitsForMemoryUntilStalledSenderIsClosed(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
+		pools, prefix := newInputPools(nil, sched.NewReal(), 128<<20), binary.BigEndian.AppendUint32([]byte{0}, kv.MaxValueSize)
+		openInput := func() *streamInput {
+			socket, remote := net.Pipe()
+			ctx, cancel := context.WithCancel(t.Context())
+			context.AfterFunc(ctx, func() { _ = socket.Close() })
+			go func() {
+				_, _ = io.Copy(io.Discard, remote)
+				cancel()
+			}()
+			connection := &grpcConnection{Conn: socket, frames: new(frameReader), account: responsebudget.New(sched.NewReal(), 0).OpenAccount(nil)}
+			return connection.openStreamInput(ctx, pools).Value(streamInputKey{}).(*streamInput)
+		}
+		slow, waiting, small := openInput(), openInput(), openInput()
+		slow.recordPayload(prefix)
+		var isAdmitted atomic.Bool
+		go func() {
+			waiting.recordPayload(prefix)
+			isAdmitted.Store(true)
+		}()
+		synctest.Wait()
+		small.recordPayload(binary.BigEndian.AppendUint32([]byte{0}, 100_000))
+		for range 8 {
+			time.Sleep(time.Second)
+			slow.recordPayload(make([]byte, minInputProgress))
+		}
+		if size := waiting.connection.GetReceivedSize(); isAdmitted.Load() || size == waiting.connection.GetReceivedSize() {
+			t.Error("expected that the second message waits, and that its connection shows progress")
+		}
+		if time.Sleep(4 * time.Second); !isAdmitted.Load() {
+			t.Error("a stalled sender keeps the memory")
+		}
+	})
+}
+
+func TestFrameReaderRemovesPadding(t *testing.T) {
+	frames := "\x00\x00\x06\x00\x08\x00\x00\x00\x01\x02abcPP" + "\x00\x00\x01\x01\x04\x00\x00\x00\x03h" + "\x00\x00\x02\x00\x00\x00\x00\x00\x01de"
+	for _, wrapReader := range []func(io.Reader) io.Reader{iotest.HalfReader, iotest.OneByteReader} {
+		var payloads []byte
+		reader := newFrameReader(bytes.NewReader(append(make([]byte, prefaceSize), frames...)), func(uint32, int) {})
+		reader.recordPayload = func(_ uint32, payload []byte) { payloads = append(payloads, payload...) }
+		if _, err := io.ReadAll(wrapReader(reader)); err != nil || string(payloads) != "abcde" {
+			t.Errorf("the payloads are %q with the error %v, expected abcde", payloads, err)
+		}
+	}
+}
+
+func TestLargeBatchesAreEncodedAndDecodedInParts(t *testing.T) {
+	response := &tierkvv1.BatchGetResponse{}
+	request := &tierkvv1.BatchWriteRequest{}
+	for index, size := range []int{3 * minPartSize, 0, 10, minPartSize - 20, 70_000, 1, minPartSize} {
+		value := bytes.Repeat([]byte{byte(index)}, size)
+		response.Results = append(response.Results, &tierkvv1.Result{Code: 5, Message: "absent"}, &tierkvv1.Result{Value: value})
+		request.Writes = append(request.Writes, &tierkvv1.Write{Kind: &tierkvv1.Write_Put{Put: &tierkvv1.PutRequest{Key: fmt.Append(nil, index), Value: value}}})
+	}
+	parts, last, err := encodeResponse(response)
+	expected, responseErr := proto.Marshal(response)
+	encoded, requestErr := proto.Marshal(request)
+	testcheck.RequireNoError(t, err, responseErr, requestErr)
+	if !bytes.Equal(append(parts.Materialize(), last...), expected) || len(last) > 4<<10 || mem.IsBelowBufferPoolingThreshold(len(last)) {
+		t.Errorf("the encoding differs, or its last part has %d bytes", len(last))
+	}
+	var frames mem.BufferSlice
+	for frame := range slices.Chunk(encoded, 16<<10) {
+		frames = append(frames, mem.SliceBuffer(frame))
+	}
+	var decoded tierkvv1.BatchWriteRequest
+	if err := newBatchCodec().Unmarshal(frames, &decoded); err != nil || !proto.Equal(&decoded, request) {
+		t.Errorf("the decoded batch differs, with the error %v", err)
+	}
+	if newBatchCodec().Unmarshal(frames[:len(frames)-1], &decoded) == nil {
+		t.Error("a truncated batch was decoded")
+	}
+}
+
+func TestMemoryLimitsClientsButNotNodes(t *testing.T) {
+	listener := LimitNodeConnections(rpctest.Listen(t).(*net.TCPListener), 100, 2*memoryPerClient)
+	for index, step := range []struct{ isNode, isAdmitted bool }{{true, true}, {false, true}, {false, true}, {false, false}, {true, true}} {
+		dialed, err := net.Dial("tcp", listener.Addr().String())
+		testcheck.RequireNoError(t, err)
+		accepted, err := listener.Accept()
+		testcheck.RequireNoError(t, err)
+		t.Cleanup(func() { _, _ = dialed.Close(), accepted.Close() })
+		if isAdmitted := transport.AdmitConnection(accepted, step.isNode); isAdmitted != step.isAdmitted {
+			t.Errorf("the connection at index %d has isAdmitted %t, expected %t", index, isAdmitted, step.isAdmitted)
+		}
+	}
+}
