@@ -94,5 +94,5 @@ and the checkpoints grew from 86 KB to 647 KB. Each new range gets its own list 
 
 That left manual splits, and a follower that is at its limit while the leader is not: about 1,150 manual splits in an outage took a node from 75% of 8 MiB to above it.
 Every split is now refused while the leader's node is full, at 84%. Refusing at the limit, 76%, would also block the few splits that an operator may need in an outage.
-Refusing for any full member was built and dropped, since a full minority must not block a split. So 2,457 ranges still take a follower above 3 MiB (`SplitsExceedLimitOfSmallFollower`).
+Refusing for any full member was built and dropped, since a full minority must not block a split. A [later fix](bugs/splits-exceed-limit-of-small-follower.md) protects such a follower.
 The log's rounding error remains, below one block for each segment.

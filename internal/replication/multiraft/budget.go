@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/platform/admission"
 	"github.com/curlew-grid/tierkv/internal/replication/peer"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
@@ -33,6 +34,8 @@ type budget struct {
 	expiredSequence atomic.Uint64
 	// canMoveTails is set if the disk had space for the tails in that segment.
 	canMoveTails atomic.Bool
+	// lacksRangeSpace is as in peer.Health.
+	lacksRangeSpace atomic.Bool
 	// retiredBytes is what earlier nodes left in the data directory.
 	retiredBytes atomic.Int64
 	memoryState  atomic.Int32
@@ -148,6 +151,7 @@ func (m *Manager) refreshBudget() {
 		memory = memoryTight
 	}
 	b.memoryState.Store(int32(memory))
+	b.lacksRangeSpace.Store(!usage.CanHoldMoreRanges(m.Checkpoints.GetLiveBytes(), m.Checkpoints.GetPossibleGrowth()))
 	if memtableBytes > b.refreshedMemtableBytes.Swap(memtableBytes) {
 		m.Admission.ObserveRequests()
 	}
@@ -170,7 +174,7 @@ func (m *Manager) getHealth() peer.Health {
 	}
 	return peer.Health{
 		IsDiskStalled: m.isDiskStalled.Load(), IsLeaving: m.isLeaving.Load(), IsBacklogged: m.isBacklogged() || m.disk.IsNearPassingPeak(),
-		Disk: diskState, DiskLimit: m.disk.GetLimit(), IsFreeingSpace: isFreeingSpace,
+		Disk: diskState, DiskLimit: m.disk.GetLimit(), IsFreeingSpace: isFreeingSpace, LacksRangeSpace: m.budget.lacksRangeSpace.Load(),
 		Report: m.getReport(), QueueDelay: m.Admission.Delays.GetRange(),
 	}
 }
@@ -208,4 +212,17 @@ func (s *hostedReplica) ShouldTransferForSpace(to keyspace.NodeID) bool {
 func (s *hostedReplica) CanLeadInReserve() bool {
 	m := s.worker.manager
 	return m.disk.HasReserve() && !m.disk.IsFreeingSpace() && (m.Checkpoints == nil || !m.Checkpoints.IsErased())
+}
+
+// HasRangeSpace implements replica.Host.
+func (s *hostedReplica) HasRangeSpace() bool { return !s.worker.manager.budget.lacksRangeSpace.Load() }
+
+// checkRangeSpace fails if a live member of descriptor has no space for the checkpoint of another range (I12).
+func (m *Manager) checkRangeSpace(descriptor *keyspace.Descriptor) error {
+	for _, nodeID := range descriptor.ListNodes() {
+		if m.IsNodeAlive(nodeID) && m.getNodeHealth(nodeID).LacksRangeSpace {
+			return kv.NewError(kv.StatusDiskLimit, "node %d, which has a replica of range %d, has no space for another range; raise its disk limit", nodeID, descriptor.ID)
+		}
+	}
+	return nil
 }

@@ -106,6 +106,9 @@ func (s *hostedReplica) receiveSnapshot(offer *raftSnapshotOffer) error {
 			return err
 		}
 	}
+	if len(overlapped) == 0 && s.getState() == nil && !offer.IsRequired && !s.HasRangeSpace() {
+		return m.refuseSnapshot(offer, "the checkpoint of another range")
+	}
 	if newer, base := s.planIncrement(offer); base != nil {
 		defer base.version.Release()
 		if m.disk.ReserveOptional(sumTableSizes(newer)) {
@@ -216,13 +219,18 @@ func (m *Manager) reserveSnapshot(offer *raftSnapshotOffer, localBytes int64) (r
 	if m.disk.ReserveSnapshot(byteCount, localBytes) {
 		return hot, nil
 	}
+	return hot, m.refuseSnapshot(offer, fmt.Sprintf("%d bytes that are not uploaded", byteCount))
+}
+
+// refuseSnapshot reports that the disk lacks space for content.
+func (m *Manager) refuseSnapshot(offer *raftSnapshotOffer, content string) error {
 	// An upload makes the snapshot smaller. Until then the replica stores no writes, so a leader must not count on it as a voter.
 	if member, _ := offer.State.Descriptor.FindReplica(offer.To); member.Role != keyspace.RoleLearner {
 		m.disk.ReportShortage(diskbudget.AtLimit)
 	} else {
 		m.disk.ReportShortage(diskbudget.Pressure)
 	}
-	return hot, fmt.Errorf("node %d has no disk space for %d bytes that are not uploaded", m.NodeID, byteCount)
+	return fmt.Errorf("node %d has no disk space for %s", m.NodeID, content)
 }
 
 // checkAbsorbable fails unless the offer proves that every overlapped replica was merged away, and no local merge can still need it.

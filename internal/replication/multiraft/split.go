@@ -81,6 +81,9 @@ func (s *hostedReplica) splitRange(target nodeapi.RangeTarget, request nodeapi.S
 	if m := s.worker.manager; m.getHealth().Disk == diskbudget.Full {
 		return done, kv.NewError(kv.StatusDiskLimit, "node %d, which leads range %d, has no space for another range until uploads free some", m.NodeID, s.rangeID)
 	}
+	if err := s.worker.manager.checkRangeSpace(descriptor); err != nil {
+		return done, err
+	}
 	hasHeadroom := func(member keyspace.Replica) bool {
 		return s.worker.manager.getHeadroom(member.NodeID) == replica.HeadroomNormal
 	}

@@ -44,6 +44,8 @@ type Health struct {
 	DiskLimit int64 `cbor:"20,keyasint,omitempty"`
 	// IsFreeingSpace is set while uploads reduce the node's backlog.
 	IsFreeingSpace bool `cbor:"21,keyasint,omitempty"`
+	// LacksRangeSpace is set while the checkpoint of another replica could take the node above its disk limit.
+	LacksRangeSpace bool `cbor:"23,keyasint,omitempty"`
 	// IsBacklogged asks leaders to hold back the entries that can wait.
 	IsBacklogged bool                 `cbor:"4,keyasint,omitempty"`
 	Report       degradation.Report   `cbor:"22,keyasint,omitzero"`

@@ -304,6 +304,8 @@ func (hostAdapter) ShouldTransferForSpace(keyspace.NodeID) bool { return true }
 
 func (hostAdapter) AdmitInherited(int64) bool { return false }
 
+func (hostAdapter) HasRangeSpace() bool { return true }
+
 func (a hostAdapter) AdmitAppend(int64) bool {
 	isAdmitted := !a.h.isDiskFull
 	a.h.isDiskFull = a.h.isDiskFull || a.h.isFullAfterAppend

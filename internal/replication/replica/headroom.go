@@ -135,7 +135,9 @@ func (r *Replica) admitEntries(entries []consensus.Entry, commitIndex keyspace.L
 		// Commands use space, but never wait for it: Seal and CommitUpload are what frees it.
 		entry := &entries[i]
 		isCommand := !rangestate.IsWriteBatch(entry.Data)
-		if r.host.AdmitAppend(int64(len(entry.Data))) || isCommand {
+		// A follower that has missed a split skips it by a snapshot, as it does writes.
+		lacksRangeSpace := isCommand && entry.Index <= commitIndex && !r.host.HasRangeSpace() && isSplitEntry(entry)
+		if !lacksRangeSpace && (r.host.AdmitAppend(int64(len(entry.Data))) || isCommand) {
 			continue
 		}
 		// A new leader repeats entries that the log has. Refusing one would restart the delay of the entry that lacks space.
@@ -155,6 +157,11 @@ func (r *Replica) admitEntries(entries []consensus.Entry, commitIndex keyspace.L
 		return i
 	}
 	return len(entries)
+}
+
+func isSplitEntry(entry *consensus.Entry) bool {
+	command, err := rangestate.DecodeCommand(entry.Data)
+	return err == nil && command.Split != nil
 }
 
 // GetUnappliedBytes returns the size of the entries that are in the log but not applied.

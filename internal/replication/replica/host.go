@@ -86,6 +86,8 @@ type WriteAdmission interface {
 	AdmitAppend(byteCount int64) bool
 	// AdmitInherited is for an entry that AdmitAppend keeps refusing, and without which earlier ones cannot commit.
 	AdmitInherited(byteCount int64) bool
+	// HasRangeSpace reports whether the disk has space for the checkpoint of another range.
+	HasRangeSpace() bool
 	// AdmitBacklog counts byteCount bytes of committed entries for a member that is behind. If canWait is set it may refuse them, and then calls ResumeBacklog later.
 	AdmitBacklog(to keyspace.NodeID, byteCount int64, canWait bool) bool
 	// CreditBacklog lets AdmitBacklog admit byteCount more bytes.

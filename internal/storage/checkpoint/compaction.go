@@ -49,13 +49,20 @@ func (s *Store) needsCompaction(isBeforeCommit bool) bool {
 }
 
 func (s *Store) getCompactionThreshold(isBeforeCommit bool) int64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	threshold := maxSpaceAmplification*s.liveBytes + s.log.GetSegmentSize()
+	liveBytes := s.GetLiveBytes()
+	threshold := maxSpaceAmplification*liveBytes + s.log.GetSegmentSize()
 	if isBeforeCommit {
-		threshold += s.liveBytes/4 + 2*s.log.GetSegmentSize()
+		threshold += liveBytes/4 + 2*s.log.GetSegmentSize()
 	}
 	return threshold
+}
+
+// GetLiveBytes returns the size of the current values.
+func (s *Store) GetLiveBytes() int64 { return s.liveBytes.Load() }
+
+// GetPossibleGrowth returns the bytes that replacing the current values can add before a commit waits for the compaction.
+func (s *Store) GetPossibleGrowth() int64 {
+	return max(s.getCompactionThreshold(true)-s.log.GetClosedBytes(), 0)
 }
 
 func (s *Store) compactIfNeeded(isBeforeCommit bool) error {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -58,7 +59,7 @@ type Store struct {
 	mutex          sync.Mutex
 	locations      map[string]location
 	retainedValues map[string][]byte
-	liveBytes      int64
+	liveBytes      atomic.Int64
 	failure        error
 	record         []byte // scratch space
 }
@@ -151,8 +152,9 @@ func (s *Store) appendRecord(changes []Change) wal.Sequence {
 }
 
 func (s *Store) updateLocations(sequence wal.Sequence, changes []Change) {
+	var growth int64
 	for index, change := range changes {
-		s.liveBytes -= s.locations[change.Key].size
+		growth -= s.locations[change.Key].size
 		if change.Value == nil {
 			delete(s.locations, change.Key)
 			delete(s.retainedValues, change.Key)
@@ -163,6 +165,7 @@ func (s *Store) updateLocations(sequence wal.Sequence, changes []Change) {
 		}
 		size := change.estimateEncodedSize()
 		s.locations[change.Key] = location{sequence: sequence, changeIndex: index, size: size}
-		s.liveBytes += size
+		growth += size
 	}
+	s.liveBytes.Add(growth)
 }

@@ -161,6 +161,14 @@ func (u *Usage) CanAdmitRetry() bool {
 	return u.GetState() != OutOfSpace && u.getRetainedBytes() < u.getShare(retainedLevel+margin)
 }
 
+// CanHoldMoreRanges reports whether the node has space for the checkpoint of another replica. Its current checkpoints
+// take liveBytes, and their files can grow by growthBytes before they are compacted.
+func (u *Usage) CanHoldMoreRanges(liveBytes, growthBytes int64) bool {
+	// Few checkpoints fit into the reserve, so a minority that is full of other data blocks no split.
+	return liveBytes < u.getShare(margin/2) || u.GetState() == OutOfSpace ||
+		u.getRetainedBytes()+u.WALBytes-u.ClosedWALBytes+growthBytes < u.getShare(peakLevel+margin)
+}
+
 // isNearPassingPeak reports whether clients' writes are about to be refused for space that flushes and the file system will free.
 func (u *Usage) isNearPassingPeak() bool {
 	// The budgets of the WAL and of the spares keep a busy node up to 4% and 2% below peakLevel.
