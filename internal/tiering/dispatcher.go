@@ -132,7 +132,7 @@ func (d *dispatcher) startDispatching(concurrency int64) {
 			d.Admission.SetBacklog(d.class, max(busyShare, d.measureBacklog(tasks)))
 			d.Scheduler.Go(func() {
 				endJob := d.fenceGuard.beginJob(d.Host, tasks)
-				d.runJob(tasks)
+				d.runGuardedJob(tasks)
 				endJob()
 				hasCommitted := slices.ContainsFunc(tasks, func(t *task) bool { return t.command != nil && t.err == nil })
 				d.finishTasks(tasks)
@@ -144,6 +144,18 @@ func (d *dispatcher) startDispatching(concurrency int64) {
 			})
 		}
 	})
+}
+
+// runGuardedJob is runJob under the beginGuard.
+func (d *dispatcher) runGuardedJob(tasks []*task) {
+	endJobs := make([]func(*rangestate.State, error), len(tasks))
+	for index, t := range tasks {
+		endJobs[index] = d.begins.startJob(d.kind, t.getRangeID())
+	}
+	d.runJob(tasks)
+	for index, t := range tasks {
+		endJobs[index](t.state, t.err)
+	}
 }
 
 // gatherRequests waits while the queue grows, for at most pollInterval, since a busy node admits requests slowly.

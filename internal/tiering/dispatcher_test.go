@@ -35,6 +35,7 @@ func runDispatcher(
 		s := &service{options: Options{ObjectSize: 1 << 20, DisablePacking: true}}
 		s.Services = &nodeapi.Services{Scheduler: process, Host: emptyHost{}, Admission: admission.NewController(process, 1, nil)}
 		s.metrics.edits = prometheus.NewCounterVec(prometheus.CounterOpts{Name: "edits"}, []string{"kind", "outcome"})
+		s.begins = newBeginGuard(s.Services)
 		d := &dispatcher{service: s, pollInterval: duration / 10, runJob: runJob}
 		d.findDueTasks = func([]nodeapi.ReplicaStatus) (tasks []*task) {
 			for id := range keyspace.RangeID(dueRangeCount) {

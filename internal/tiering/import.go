@@ -1,6 +1,7 @@
 package tiering
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -92,7 +93,7 @@ func (i *importer) serveBeginRange(target nodeapi.RangeTarget, request importapi
 		return status, nil
 	} else if status.ForgottenSpan != nil && !begin.AllowsDeletedKeys {
 		return status, importapi.NewDeletedKeysError(*status.ForgottenSpan)
-	} else if err := checkHoldBytes(state, maxHoldBytes); err != nil {
+	} else if err := cmp.Or(checkHoldBytes(state, maxHoldBytes), i.begins.checkBegin(state.Descriptor.ID)); err != nil {
 		return status, err
 	}
 	return i.commitAndDescribe(target, &rangestate.Command{BeginImport: begin}, request.Span)
@@ -141,7 +142,7 @@ func (i *importer) serveUploadRange(target nodeapi.RangeTarget, _ importapi.Span
 	return importapi.RangeStatus{Span: response.Span}, err
 }
 
-func (i *importer) serveLoadRows(target nodeapi.RangeTarget, request importapi.LoadRequest) (importapi.RangeStatus, error) {
+func (i *importer) serveLoadRows(target nodeapi.RangeTarget, request importapi.LoadRequest) (_ importapi.RangeStatus, err error) {
 	state := target.State
 	span := request.Span.Intersect(state.Descriptor.Span)
 	if request.InputID == 0 || len(state.Import.ListUnheldSpans(request.ID, span)) > 0 {
@@ -157,6 +158,8 @@ func (i *importer) serveLoadRows(target nodeapi.RangeTarget, request importapi.L
 	} else if err := i.liftRestoreFence(state); err != nil {
 		return importapi.RangeStatus{}, err
 	}
+	endJob := i.begins.startJob("load", state.Descriptor.ID)
+	defer func() { endJob(state, err) }()
 	if !i.slots.Acquire(1, i.getTransferDeadline()) {
 		return importapi.RangeStatus{}, kv.NewError(kv.StatusRetry, "node %d is busy with other parts of imports", i.NodeID)
 	}

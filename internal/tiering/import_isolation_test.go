@@ -132,3 +132,34 @@ func TestOpenImportsAreLimited(t *testing.T) {
 		})
 	}
 }
+
+func TestRepeatedImportBeginsStarveNoJobOfTheRange(t *testing.T) {
+	runImportTest(t, func(f *importFixture) {
+		f.Bucket.SetFaults(objstore.Faults{LatencyP50: 300 * time.Millisecond})
+		beginCount, isStopping, stopped := 0, false, sched.NewFuture[kv.Empty](f)
+		f.Go(func() {
+			var err error
+			for ; !isStopping && err == nil; beginCount++ {
+				if err = f.getClient().BeginImport(importapi.Options{Prefix: "~other/"}); err == nil {
+					_, err = f.getClient().AbortImport("~other/")
+				}
+				f.Sleep(100 * time.Millisecond)
+			}
+			stopped.Resolve(kv.Empty{}, err)
+		})
+		for _, value := range []string{"old", "new"} {
+			f.PutValue(value, "a", "z")
+			f.TierAll()
+		}
+		f.CompactSpan(keyspace.UserSpan)
+		f.options.Prefix = keyspace.Key(f.keys[0][:1])
+		f.RequireNoError(f.runImport())
+		isStopping = true
+		_, err := stopped.Wait(time.Time{})
+		if f.RequireNoError(err); beginCount < 5 {
+			t.Errorf("%d imports began, expected at least 5", beginCount)
+		}
+		f.Bucket.SetFaults(objstore.Faults{})
+		f.requireImported()
+	})
+}

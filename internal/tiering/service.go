@@ -74,6 +74,7 @@ type service struct {
 	clock   *quorumclock.Clock
 	metrics metrics
 	buffers bufferPool
+	begins  *beginGuard
 }
 
 type metrics struct {
@@ -100,6 +101,7 @@ func Start(services *nodeapi.Services, reader *cold.Reader, clock *quorumclock.C
 			Name: "tierkv_tiering_edits_total", Help: "Uploads and compaction steps of single ranges, by outcome.",
 		}, []string{"kind", "outcome"}),
 	}}
+	s.begins = newBeginGuard(services)
 	compactions := startCompactor(s)
 	uploads := startUploader(s, compactions)
 	startImporter(s, uploads)
