@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/hotlist"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/storage/deletion"
 	"github.com/curlew-grid/tierkv/internal/storage/engine"
 	"github.com/curlew-grid/tierkv/internal/storage/manifest"
 	"github.com/curlew-grid/tierkv/internal/storage/table"
@@ -27,6 +28,9 @@ func (s *service) compareHotCopies(view nodeapi.View) error {
 		return inputs.openRun(run, view.State.Manifest.Deletions, s.options.ObjectSize/256)
 	})
 	if damage, isDamage := errors.AsType[*DamageError](err); isDamage {
+		if !damage.Reference.HasHotCopies(view.EvictedGenerations, deletion.Map{}) {
+			err = errors.Join(err, nodeapi.ErrCannotCompare)
+		}
 		return errors.Join(err, RequestRepair(s.Services, damage.Reference))
 	}
 	return err

@@ -73,14 +73,14 @@ func (m *Manager) runEvictor() {
 		now, retention := m.Scheduler.Now().UnixNano(), int64(m.System.GetSystemState().Settings.HotRetention)
 		window := retentionWindow{start: now - retention, end: now + min(retention, math.MaxInt64-now)}
 		usage, hasExpired := m.measureTierUsage(window)
-		diskUsage := m.disk.MeasureUsage()
+		diskUsage, hasBlock := m.disk.MeasureUsage(), false
 		if byteCount := diskUsage.GetEvictionTarget(); byteCount > 0 && usage.evictableSince != math.MaxInt64 {
 			cause := nodeapi.EvictionByDiskPressure
 			if diskUsage.IsEvictionUrgent() {
 				cause = nodeapi.EvictionUrgent
 			}
 			result := m.evictExpired(m.narrowWindow(window, now, byteCount), cause)
-			usage.evictableBytes -= result.evictedBytes
+			usage.evictableBytes, hasBlock = usage.evictableBytes-result.evictedBytes, result.hasBlock
 		} else if hasExpired && !isEvictingByAge.Swap(true) {
 			// The guard waits for the bucket, which must not delay an eviction for disk space.
 			m.Scheduler.Go(func() {
@@ -92,7 +92,7 @@ func (m *Manager) runEvictor() {
 		m.pendingBytes.Store(usage.pendingBytes)
 		m.maxRunCount.Store(usage.runCount)
 		// Tables that a full disk keeps from being evicted do not matter here, since writes are refused then anyway.
-		m.disk.SetTierUsage(usage.backlogBytes, max(usage.evictableBytes, 0))
+		m.disk.SetTierUsage(usage.backlogBytes, max(usage.evictableBytes-m.measureBlockedBytes(hasBlock), 0))
 		// Workers signal after every batch while the disk is above the threshold, even if nothing is evictable,
 		// and freed extents leave the allocated bytes only a moment later.
 		m.Scheduler.Sleep(m.Tuning.MaintenanceInterval / 5)
@@ -100,14 +100,19 @@ func (m *Manager) runEvictor() {
 }
 
 func (m *Manager) evictExpired(windows retentionWindows, cause nodeapi.EvictionCause) evictionResult {
-	return m.evictTables(windows, cause, func(s *hostedReplica) bool { return s.usage.hasExpired(windows.selectWindow(s)) })
+	return m.evictTables(windows, cause, func(s *hostedReplica) bool {
+		return s.blockedWindow != nil || s.usage.hasExpired(windows.selectWindow(s))
+	})
 }
 
 // narrowWindow returns the parts of window outside which evictable tables hold byteCount bytes.
 func (m *Manager) narrowWindow(window retentionWindow, now, byteCount int64) retentionWindows {
 	// The tables of one flush share their creation time.
 	bytesByAge := map[int64]int64{}
-	m.visitSelectedReplicas(func(s *hostedReplica) bool { return s.usage.evictableSince != math.MaxInt64 }, func(s *hostedReplica) {
+	canEvict := func(s *hostedReplica) bool {
+		return s.usage.evictableSince != math.MaxInt64 && s.blockedWindow == nil
+	}
+	m.visitSelectedReplicas(canEvict, func(s *hostedReplica) {
 		references := s.replica.GetHot().Version.GetReferences()
 		// A table goes only with all older ones, whose creation times may be later if they came from another clock.
 		createdAt := int64(math.MinInt64)
@@ -136,6 +141,8 @@ var evictionPool bytepool.Sized[nodeapi.Eviction]
 type evictionResult struct {
 	evictedBytes  int64
 	hasReachedAll bool
+	// hasBlock is set if the guard has blocked an eviction by disk pressure.
+	hasBlock bool
 }
 
 // evictTables evicts the tables outside windows in the replicas that have data and that isSelected accepts.
@@ -146,12 +153,16 @@ func (m *Manager) evictTables(windows retentionWindows, cause nodeapi.EvictionCa
 		state  *rangestate.State
 		window retentionWindow
 	}
-	plans := map[*hostedReplica]evictionPlan{}
+	plans, isByPressure := map[*hostedReplica]evictionPlan{}, cause >= nodeapi.EvictionByDiskPressure
 	m.visitSelectedReplicas(isSelected, func(s *hostedReplica) {
 		if s.replica.GetState() == nil {
 			return
 		}
 		references, window := s.replica.GetHot().Version.GetReferences(), windows.selectWindow(s)
+		if isByPressure && s.blockedWindow != nil {
+			// narrowWindow has left the replica out.
+			window, s.blockedWindow = *s.blockedWindow, nil
+		}
 		if count := countExpired(references, s.replica.GetState(), window); count > 0 {
 			record := replicarecord.NewHot(s.replica.GetHot().Version, s.replica.GetHot().EvictedGenerations)
 			eviction := nodeapi.Eviction{
@@ -169,10 +180,14 @@ func (m *Manager) evictTables(windows retentionWindows, cause nodeapi.EvictionCa
 		}
 	})
 	var evictedBytes int64
-	hasReachedAll := true
+	hasReachedAll, hasBlock := true, false
 	if m.evictionGuard != nil {
-		for index, isHeld := range m.evictionGuard(cause, evictions) {
-			if isHeld {
+		for index, verdict := range m.evictionGuard(cause, evictions) {
+			if s := candidates[index].hostedReplica; isByPressure && verdict == nodeapi.EvictionBlocked {
+				hasBlock = true
+				s.worker.runLocked(func() { s.blockedWindow = new(plans[s].window) })
+			}
+			if verdict != nodeapi.EvictionAllowed {
 				candidates[index].hostedReplica, hasReachedAll = nil, false
 			}
 		}
@@ -195,7 +210,7 @@ func (m *Manager) evictTables(windows retentionWindows, cause nodeapi.EvictionCa
 		return count > 0
 	})
 	m.metrics.evictedBytes.Add(float64(evictedBytes))
-	return evictionResult{evictedBytes, hasReachedAll && len(busy) == 0}
+	return evictionResult{evictedBytes, hasReachedAll && len(busy) == 0, hasBlock}
 }
 
 func (m *Manager) evictSpan(request nodeapi.EvictRequest) (kv.Empty, error) {
@@ -308,4 +323,21 @@ func (m *Manager) measureTierUsage(window retentionWindow) (total tierUsage, has
 		addUsage(&s.usage)
 	})
 	return total, hasExpired
+}
+
+// measureBlockedBytes returns the uploaded bytes that disk pressure cannot evict until the bucket recovers or an operator acts.
+// They take the space of the backlog, so that writes are refused at its limit (P5) instead of waiting for an eviction.
+// hasBlock is set if the guard has just blocked an eviction by disk pressure.
+func (m *Manager) measureBlockedBytes(hasBlock bool) (byteCount int64) {
+	// The guard will block all uncompared tables, which the backlog limit must show from the start of an outage.
+	blocksUncompared := m.verification.replicaCount.Load() > 0 && m.IsBucketHealthy != nil && !m.IsBucketHealthy()
+	if !hasBlock && !blocksUncompared {
+		return 0
+	}
+	m.visitSelectedReplicas(func(s *hostedReplica) bool { return s.usage.evictableBytes > 0 }, func(s *hostedReplica) {
+		if hasBlock && s.blockedWindow != nil || blocksUncompared && s.replica.GetHot().AwaitsComparison() {
+			byteCount += s.usage.evictableBytes
+		}
+	})
+	return byteCount
 }

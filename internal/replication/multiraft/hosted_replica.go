@@ -54,6 +54,8 @@ type hostedReplica struct {
 	// status and usage are what the last scans found; see scanFlags.
 	status nodeapi.ReplicaStatus
 	usage  tierUsage
+	// blockedWindow is that of the last eviction by disk pressure, if the guard has blocked it.
+	blockedWindow *retentionWindow
 
 	// route is what the directory and the peer set were last told.
 	route             kv.Route

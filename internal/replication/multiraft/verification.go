@@ -30,7 +30,7 @@ type hotVerification struct {
 	compare func(nodeapi.View) error
 	// requestCount is zero while no task runs. It starts at 1, until compare is set.
 	requestCount atomic.Int64
-	// replicaCount counts the unverified replicas, and pendingCount those of them in which no difference has been found.
+	// replicaCount counts the unverified replicas, and pendingCount those of them whose comparison can still pass.
 	replicaCount, pendingCount atomic.Int64
 }
 
@@ -38,6 +38,8 @@ type hotVerification struct {
 type verificationAttempts struct {
 	failureCount int
 	nextTime     time.Time
+	// isImpossible is set if the last comparison has failed with nodeapi.ErrCannotCompare.
+	isImpossible bool
 }
 
 // StartHotVerification must be called once. compare takes a view with its unverified tables.
@@ -67,7 +69,7 @@ func (m *Manager) runVerification() {
 // verifyDueReplicas reports whether any replica was unverified. It takes the leaders first, since only they serve reads.
 func (m *Manager) verifyDueReplicas(attempts map[*hostedReplica]*verificationAttempts) bool {
 	var leaders, followers []*hostedReplica
-	var count int64
+	var count, pendingCount int64
 	var uncompared []keyspace.RangeID
 	m.visitReplicas(func(s *hostedReplica) {
 		hot := s.replica.GetHot()
@@ -78,7 +80,9 @@ func (m *Manager) verifyDueReplicas(attempts map[*hostedReplica]*verificationAtt
 			attempts[s] = new(verificationAttempts)
 		}
 		if hot.AwaitsComparison() {
-			uncompared = append(uncompared, s.rangeID)
+			if uncompared = append(uncompared, s.rangeID); !attempts[s].isImpossible {
+				pendingCount++
+			}
 		}
 		// A backfill changes which tables the reads skip.
 		if !hasEvictedUnverified(hot) && (hot.NeedsBackfill || m.Scheduler.Now().Before(attempts[s].nextTime)) {
@@ -90,12 +94,13 @@ func (m *Manager) verifyDueReplicas(attempts map[*hostedReplica]*verificationAtt
 		}
 	})
 	m.verification.replicaCount.Store(count)
-	m.verification.pendingCount.Store(int64(len(uncompared)))
+	m.verification.pendingCount.Store(pendingCount)
 	m.setUncomparedRanges(uncompared)
 	due := append(leaders, followers[:min(len(followers), 4*verificationConcurrency)]...)
 	_ = sched.RunParallel(m.Scheduler, len(due), verificationConcurrency, func(index int) error {
 		s := due[index]
 		attempt, err := attempts[s], s.verifyHotTables()
+		attempt.isImpossible = errors.Is(err, nodeapi.ErrCannotCompare)
 		if errors.Is(err, nodeapi.ErrHotCopiesDiffer) {
 			m.Logger.Error("the replica's hot tables differ from the bucket, so reads skip them until they are evicted", "range", s.rangeID, "error", err)
 			attempt.nextTime = m.getDeadline(mismatchRetryDelay)

@@ -49,9 +49,24 @@ func (e *Eviction) PreventsRebuild(reference *manifest.Reference) bool {
 	return reference.HasHotCopies(e.Before, deletion.Map{}) && !reference.HasHotCopies(e.After, deletion.Map{})
 }
 
-// EvictionGuard reports, for each eviction, whether it must wait.
+// EvictionVerdict says whether an eviction must wait.
+type EvictionVerdict uint8
+
+// The values of EvictionVerdict, in order of severity.
+const (
+	EvictionAllowed EvictionVerdict = iota
+	// EvictionDelayed waits for a check or a repair.
+	EvictionDelayed
+	// EvictionBlocked waits for the end of an outage, or for an operator.
+	EvictionBlocked
+)
+
+// EvictionGuard returns the verdict on each eviction.
 // It is thread-safe. It awaits the bucket for EvictionByAge, and otherwise for about a second unless the bucket is failing.
-type EvictionGuard func(cause EvictionCause, evictions []Eviction) (isHeld []bool)
+type EvictionGuard func(cause EvictionCause, evictions []Eviction) []EvictionVerdict
 
 // ErrHotCopiesDiffer is wrapped by the result of a comparison of a replica's uploaded hot tables with the bucket.
 var ErrHotCopiesDiffer = errors.New("the hot copies differ from the bucket")
+
+// ErrCannotCompare is wrapped by that result if it needs a damaged table that the replica's copies cannot rebuild.
+var ErrCannotCompare = errors.New("the comparison needs a table that cannot be rebuilt")

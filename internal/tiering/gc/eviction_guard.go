@@ -69,28 +69,30 @@ const (
 func NewEvictionGuard(services *nodeapi.Services) nodeapi.EvictionGuard {
 	guard := &evictionGuard{Services: services, checks: map[manifest.ObjectID]*presenceCheck{}}
 	guard.contents, guard.damageTimes = newContentChecker(services), map[manifest.ObjectID]time.Time{}
-	return guard.selectHeldEvictions
+	return guard.judgeEvictions
 }
 
-func (g *evictionGuard) selectHeldEvictions(cause nodeapi.EvictionCause, evictions []nodeapi.Eviction) []bool {
-	isHeld := make([]bool, len(evictions))
+func (g *evictionGuard) judgeEvictions(cause nodeapi.EvictionCause, evictions []nodeapi.Eviction) []nodeapi.EvictionVerdict {
+	verdicts := make([]nodeapi.EvictionVerdict, len(evictions))
 	if g.Objects.CheckNotSuspended() != nil {
 		g.hasSeenConflict.Store(true)
 		g.lastSuspensionTime.Store(new(g.Scheduler.Now()))
-		return slices.Repeat([]bool{true}, len(evictions))
+		return slices.Repeat([]nodeapi.EvictionVerdict{nodeapi.EvictionBlocked}, len(evictions))
 	}
 	last := g.lastSuspensionTime.Load()
 	isRoutinePressure := cause >= nodeapi.EvictionByDiskPressure && (last == nil || g.Scheduler.Now().Sub(*last) > repairPeriod)
 	if isRoutinePressure && (g.Objects.IsUnavailable() || g.Objects.HasBucketConflict()) {
 		for index := range evictions {
-			isHeld[index] = evictions[index].AwaitsComparison
+			if evictions[index].AwaitsComparison {
+				verdicts[index] = nodeapi.EvictionBlocked
+			}
 		}
-		return isHeld
+		return verdicts
 	}
 	// An upload may have gone to a copy of the bucket while the objecting witness was silent, and a check would find it there.
 	if g.Objects.HasBucketConflict() {
 		g.hasSeenConflict.Store(true)
-		return slices.Repeat([]bool{true}, len(evictions))
+		return slices.Repeat([]nodeapi.EvictionVerdict{nodeapi.EvictionBlocked}, len(evictions))
 	}
 	isByAge, isCompared, deadline := cause == nodeapi.EvictionByAge, g.Objects.IsBucketCompared(), g.Scheduler.Now().Add(presenceTimeout)
 	yielder := g.Scheduler.NewYielder()
@@ -120,8 +122,9 @@ func (g *evictionGuard) selectHeldEvictions(cause nodeapi.EvictionCause, evictio
 				content = getContent(r.Reference)
 			}
 			var mayEvict bool
+			isDamaged := result >= presenceNewlyMissing || content == contentCorrupt
 			switch {
-			case result >= presenceNewlyMissing || content == contentCorrupt:
+			case isDamaged:
 				isOverdue := g.measureDamageAge(r.Table.Object) > urgentRepairTimeout
 				mayEvict = isOverdue && isRoutinePressure && cause == nodeapi.EvictionUrgent
 			case result == presenceUnknown:
@@ -131,11 +134,15 @@ func (g *evictionGuard) selectHeldEvictions(cause nodeapi.EvictionCause, evictio
 			default:
 				mayEvict = content == contentIntact || !isByAge
 			}
-			if evictions[index].AwaitsComparison && cause >= nodeapi.EvictionByDiskPressure {
+			if evictions[index].AwaitsComparison && r.isRebuildable && cause >= nodeapi.EvictionByDiskPressure {
 				// No automatic repair ends this wait, so a timeout would drop the last copies.
-				mayEvict = result == presenceFound && content == contentIntact
+				if mayEvict = result == presenceFound && content == contentIntact; isDamaged {
+					verdicts[index] = nodeapi.EvictionBlocked
+				}
 			}
-			isHeld[index] = isHeld[index] || !mayEvict || hasConflict || isByAge && !isCompared
+			if !mayEvict || hasConflict || isByAge && !isCompared {
+				verdicts[index] = max(verdicts[index], nodeapi.EvictionDelayed)
+			}
 			if result == presenceNewlyMissing {
 				missing = append(missing, r.Table.Object.GetFingerprint())
 			}
@@ -147,7 +154,7 @@ func (g *evictionGuard) selectHeldEvictions(cause nodeapi.EvictionCause, evictio
 			})
 		}
 	}
-	return isHeld
+	return verdicts
 }
 
 // measureDamageAge returns the time since its first call for object.
