@@ -128,7 +128,7 @@ func TestMissedSplitsStayWithinLimitOfSmallFollower(t *testing.T) {
 // The ranges would stop if the follower refused their snapshots.
 func TestKnownIssueNeededFollowerExceedsLimitWithMissedSplits(t *testing.T) {
 	runWithSmallFollower(t, func(c *nodetest.Cluster, follower *nodetest.Member) {
-		missSplits(c, follower, 500)
+		missSplits(c, follower, 700)
 		follower.Disk.SetFaults(vfs.Faults{})
 		c.KillNode(c.Nodes[0])
 		c.Sleep(30 * time.Second)
