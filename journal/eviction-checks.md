@@ -36,6 +36,6 @@ The warming of followers for [cold failovers](bugs/failover-on-full-disks-is-col
 
 ## What it costs
 
-- A bit that flips less than 10 minutes before the last eviction, but after the object's read, goes unnoticed, as one that flips just after that eviction always did.
-- An urgent eviction waits 1 s for a check, as before. If the leader stalls just then, the followers evict unchecked, where they would have read for themselves. Falling back after 1 s would bring all three reads back in exactly the overload that delays the leader.
+- A bit that flips less than 10 minutes before the last eviction, but after the object's read, goes unnoticed, as one that flips just after that eviction always did. A fresher read would only move that instant, and 0.4 read nothing, so this stays.
+- An urgent eviction waits 1 s for a check, as before. The followers read for themselves if the leader is [suspected](bugs/followers-evict-behind-stalled-leader.md), but evict unchecked if it is only slow. Always falling back after 1 s would bring all three reads back in exactly the overload that delays the leader.
 - An object is read again every 5 minutes while some of its ranges are still being evicted, and once more by each node that has taken over one of them.

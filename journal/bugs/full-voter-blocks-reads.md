@@ -14,6 +14,10 @@ A required snapshot that meets a full file system starts again, into overflow ob
 **Rejected.** The whole ballast: a node without one stalls, for all its ranges. Entries in the bucket would make a start [wait for it](../overflow-objects.md).
 
 **Still open.** Writes in flight that exceed about a quarter of the ballast still stop their ranges (`TestKnownIssueInheritedWritesExceedBallast`).
+No complete fix exists. The absent voter may have stored those writes, so they may have been acknowledged and cannot be dropped. They may also be on one disk only, so a read cannot return them before the full voter has stored them, which it cannot.
+
+- *Tried and removed:* a full voter reported a limit that bounds its leaders' uncommitted entries by an eighth of its ballast. It changed nothing. Once the node has noticed the full disk, it evicts, the other process takes that space, and the fallen limit gives about the same bound. What remains is writes that were admitted before, and the one write that each range always allows.
+- *Not built:* gets of keys that no inherited entry changes could be served before the commit, if the log's tail has no command. That adds a second rule to the read path for this one case, and scans and those keys would still wait.
 
 **Cost.** A full disk can have half as much ballast left for everything else.
 

@@ -21,4 +21,6 @@ So a job that awaits votes now reports progress every 5 s, but only once another
 - A witness that stays slow limits the writes to about one backlog for every two of its answers. At 12 s for each request, 256 MiB and 10 MB/s, writes stalled for about 15 s and then for over 20 s; the earlier fix stalled them for 9 s. This is the known issue `SlowWitnessStallsFullDisks`. Not awaiting that witness is what lost the data.
 - A recovery point whose cycle falls into the pause can lack 25 s more of writes. The upload of recent range deletions before it, which gets 7.5 s, then times out, which is a trigger of `FailedUploadOmitsRangeDeletion`.
 
+**Why that stall has no safe fix.** Until the slow witness answers, the other nodes see the same in two runs: all share one bucket, or they use a copy and the witness alone has the original. Writes on full disks continue only if uploaded tables are evicted, and in the second run that loses them. Committing early and holding the evictions was the earlier fix, and stalled as long. A vote that finds the object already takes one request, and an earlier vote proves nothing about a later object, since an endpoint can change at any time. Only more free space, or a shorter veto, shortens the stall.
+
 **Tests.** `TestMoveAfterSlowVetoLosesNothing`, `TestWritesAtDiskLimitWaitOnlyForUploadWithVote`. `TestKnownIssueSlowWitnessStallsFullDisks` is expected to fail. The limit for the first upload after a witness fails is 32 s instead of 12 s.

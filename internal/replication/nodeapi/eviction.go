@@ -62,7 +62,7 @@ const (
 )
 
 // EvictionGuard returns the verdict on each eviction.
-// It is thread-safe. It awaits the bucket for EvictionByAge, and otherwise for about a second unless the bucket is failing.
+// It is thread-safe. It awaits the bucket for EvictionByAge, and otherwise for a second or two unless the bucket is failing.
 type EvictionGuard func(cause EvictionCause, evictions []Eviction) []EvictionVerdict
 
 // ErrHotCopiesDiffer is wrapped by the result of a comparison of a replica's uploaded hot tables with the bucket.

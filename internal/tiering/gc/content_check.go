@@ -82,7 +82,9 @@ func (c *contentChecker) checkObjects(objects []requiredObject, deadline time.Ti
 				_, _ = check.damagedOffsets.Wait(deadline)
 			}
 			if !check.damagedOffsets.IsResolved() {
-				result.state = contentPending
+				if !c.objects.isReaderSuspected(check) {
+					result.state = contentPending
+				}
 			} else if offsets, err := check.damagedOffsets.Wait(time.Time{}); err == nil {
 				result = objectResult{contentIntact, offsets}
 			}
@@ -94,7 +96,8 @@ func (c *contentChecker) checkObjects(objects []requiredObject, deadline time.Ti
 			unproven = append(unproven, object)
 		}
 	}
-	getContent := c.checkContents(unproven, deadline)
+	// The shared checks may have taken all the time until deadline.
+	getContent := c.checkContents(unproven, c.Scheduler.Now().Add(presenceTimeout))
 	return func(reference *manifest.Reference) contentState {
 		switch result := results[reference.Table.Object]; {
 		case result.state == contentUnknown:

@@ -43,8 +43,15 @@ type objectChecker struct {
 
 // objectCheck resolves to the response of checkObject.
 type objectCheck struct {
-	startTime      time.Time
+	startTime time.Time
+	// readerID is the node that reads the object.
+	readerID       keyspace.NodeID
 	damagedOffsets *sched.Future[[]int64]
+}
+
+// isReaderSuspected reports whether check waits for another node that has stopped answering.
+func (c *objectChecker) isReaderSuspected(check *objectCheck) bool {
+	return check.readerID != c.NodeID && !c.Host.IsNodeAlive(check.readerID)
 }
 
 func newObjectChecker(services *nodeapi.Services, permits *sched.Semaphore) *objectChecker {
@@ -67,7 +74,7 @@ func (c *objectChecker) findCheck(sample manifest.Table, leader keyspace.NodeID)
 	case leader == c.NodeID:
 		return c.startRead(sample)
 	}
-	return c.startCheck(c.requests, sample.Object, func() ([]int64, error) {
+	return c.startCheck(c.requests, sample.Object, leader, func() ([]int64, error) {
 		return router.CallNode(c.Router, checkObject, leader, sample, c.Scheduler.Now().Add(objectCheckTimeout))
 	})
 }
@@ -92,7 +99,7 @@ func (c *objectChecker) serveCheckObject(sample manifest.Table) ([]int64, error)
 
 // startRead requires the mutex.
 func (c *objectChecker) startRead(sample manifest.Table) *objectCheck {
-	return c.startCheck(c.reads, sample.Object, func() ([]int64, error) {
+	return c.startCheck(c.reads, sample.Object, c.NodeID, func() ([]int64, error) {
 		c.permits.Acquire(objectConcurrency, time.Time{})
 		defer c.permits.Release(objectConcurrency)
 		if c.Objects.IsUnavailable() || c.Objects.HasBucketConflict() {
@@ -103,11 +110,13 @@ func (c *objectChecker) startRead(sample manifest.Table) *objectCheck {
 }
 
 // startCheck requires the mutex. It returns nil if too many checks are in progress.
-func (c *objectChecker) startCheck(checks map[manifest.ObjectID]*objectCheck, object manifest.ObjectID, runCheck func() ([]int64, error)) *objectCheck {
+func (c *objectChecker) startCheck(
+	checks map[manifest.ObjectID]*objectCheck, object manifest.ObjectID, readerID keyspace.NodeID, runCheck func() ([]int64, error),
+) *objectCheck {
 	if c.activeCount >= maxContentCheckCount {
 		return nil
 	}
-	check := &objectCheck{startTime: c.Scheduler.Now(), damagedOffsets: sched.NewFuture[[]int64](c.Scheduler)}
+	check := &objectCheck{startTime: c.Scheduler.Now(), readerID: readerID, damagedOffsets: sched.NewFuture[[]int64](c.Scheduler)}
 	checks[object] = check
 	c.activeCount++
 	c.Scheduler.Go(func() {

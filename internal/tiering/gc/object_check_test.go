@@ -1,6 +1,8 @@
 package gc_test
 
 import (
+	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -86,5 +88,43 @@ func TestObjectCheckFindsEachDamagedTable(t *testing.T) {
 		if _, err := router.CallNode(c.Router, checkObject, c.Nodes[0].GetNodeID(), other, c.GetDeadline()); err == nil {
 			t.Error("the check passed for a table that the object does not hold")
 		}
+	})
+}
+
+func TestFollowersReadForThemselvesIfLeaderStallsInUrgentCheck(t *testing.T) {
+	hooks := &storeHooks{}
+	nodetest.Run(t, nodetest.Options{WrapStore: hooks.wrapStore, Settings: []string{"auto_balance=false"}, LogLevel: slog.LevelError + 1}, func(c *nodetest.Cluster) {
+		leaderID := c.ListRanges()[0].Leader
+		leader := c.Nodes[slices.IndexFunc(c.Nodes, func(member *nodetest.Member) bool { return member.GetNodeID() == leaderID })]
+		for _, member := range c.Nodes {
+			if member != leader {
+				c.KillNode(member)
+				member.DiskLimit = 16 << 20
+				c.StartNode(member)
+				c.WaitUntil("the follower is ready", member.IsReady)
+			}
+		}
+		value := make([]byte, 1<<20)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+		c.PutValue("value", "a", "b")
+		stored := uploadTable(c, "a")
+		for index := range 9 {
+			c.PutValue(string(value), fmt.Sprint("z", index))
+			c.TierAll()
+		}
+		c.Sleep(time.Minute)
+		corruptTable(c, stored)
+		hooks.beforeGet = func(string) {
+			c.Go(func() { c.PauseNode(leader) })
+			c.Sleep(time.Hour)
+		}
+		// One value takes the disks from below the first eviction to an urgent one.
+		c.PutValue(string(value)+string(value)+string(value[:300<<10]), "z")
+		c.Sleep(8 * time.Second)
+		if c.KillNode(leader); hooks.beforeGet != nil {
+			t.Fatal("no node has read an object")
+		}
+		c.Sleep(time.Minute)
+		c.RequireContents()
 	})
 }
