@@ -8,8 +8,11 @@ Found by a model-run test on real processes.
 
 **Fix.** Such an export has only the keys whose value the cluster lacks, which usually leaves no file. It may take half of the free space below the limit; otherwise it is compressed, and then takes about the space that the replica frees. A first version lacked that, and an independent check blocked the repair by overwriting every key. All exports count against the limit, and `status` reports `exports_kept`.
 
+**Incompressible values.** Half of the free space blocked a replica of 38% of the limit. If its removal follows, the compressed export now reserves that replica's size in addition, up to a peak of 92%. One of 50% still blocks (`TestKnownIssueIncompressibleExportKeepsMergedReplica`), since both copies must exist for a moment.
+Freeing the replica piece by piece would leave a partial one that a recovery could take for complete. Moving it into overflow objects would let a collection delete it once its node is removed. Neither was built.
+
 **Rejected.** Skipping the export for a decommissioned voter would lose the writes of one that had served from an old copy first.
 
-**Cost.** One get for each hot key of the replica. If a get has no result in 10 s, the remaining keys are exported unread. A replica whose changed keys exceed half of the free space even when compressed waits for the operator, since it may be the last copy (I15); `status` reports `export_blocked`.
+**Cost.** One get for each hot key of the replica. If a get has no result in 10 s, the remaining keys are exported unread. A replica whose changed keys do not fit beside it even when compressed waits for the operator, since it may be the last copy (I15); `status` reports `export_blocked`.
 
-**Test.** `TestMergedRangeOfAbsentVoterExportsOnlyChangedKeys`, `TestOverwrittenMergedRangeIsExportedWithinDiskLimit`.
+**Test.** `TestMergedRangeOfAbsentVoterExportsOnlyChangedKeys`, `TestOverwrittenMergedRangeIsExportedWithinDiskLimit`, `TestIncompressibleExportTakesSpaceOfItsReplica`.

@@ -17,6 +17,7 @@
 
 **What stays open.** `f6a8410` reserved no inodes, so an upgrade on a disk without any waits for some (`TestKnownIssueUpgradeNeedsFreeInodes`), as a restart of that release does.
 The start needs four new segments and two directories, and the only inodes that it could give up hold data or may not exist, such as spare segments and cache files.
+Appending to the segments of 0.2 instead would overwrite a torn tail in place and mix two formats in one file, which risks acknowledged writes to avoid a wait. So this stays open.
 
 **Cost.** Until space returns, a table file can have one name. A new directory, `BALLAST-DIRECTORIES`, and seven inodes.
 

@@ -19,7 +19,7 @@ const (
 	comparisonTimeout     = 10 * time.Second
 )
 
-var errExportTooLarge = errors.New("the export needs more than half of the free space below the disk limit; " +
+var errExportTooLarge = errors.New("the export does not fit below the disk limit; " +
 	"raise disk_limit, or delete earlier exports")
 
 // differenceWriter exports the writes whose effect the cluster lacks.
@@ -86,6 +86,19 @@ func (m *Manager) newLimitedWriter(output io.Writer) *limitedWriter {
 	uncountedBytes := max(m.GetExportBytes()-m.exports.countedBytes.Load(), 0)
 	load := m.GetNodeLoad()
 	return &limitedWriter{output: output, remainingBytes: (load.DiskLimit - load.DiskBytes - uncountedBytes) / 2}
+}
+
+// extendForRemoval lets the export also take the freedBytes that its replica's removal will free, as far as the disk
+// has room for both. The caller calls release once the file is complete or removed.
+func (m *Manager) extendForRemoval(w *limitedWriter, freedBytes int64) (release func()) {
+	// The reservation must start from a limit that counts all earlier exports.
+	_, _ = m.refreshDiskLimit()
+	reservedBytes := m.disk.ReserveReplacement(w.remainingBytes + freedBytes)
+	w.remainingBytes = max(w.remainingBytes, reservedBytes)
+	return func() {
+		_, _ = m.refreshDiskLimit()
+		m.disk.ReleaseSpace(reservedBytes)
+	}
 }
 
 func (w *limitedWriter) Write(data []byte) (int, error) {

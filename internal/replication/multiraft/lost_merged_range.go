@@ -9,13 +9,15 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
+	"github.com/curlew-grid/tierkv/internal/storage/engine"
 )
 
 var errNoDifference = errors.New("the cluster has every write of the replica")
 
 // exportMergedReplica precedes the removal of a replica whose range was merged away, so that no leader has a log to compare.
 // It may hold lost writes (I15) unless each other voter has verified its disk, which one that was rolled back never does.
-func (s *hostedReplica) exportMergedReplica() error {
+// isRemovalNext is false if a snapshot needs space before it replaces the replica.
+func (s *hostedReplica) exportMergedReplica(isRemovalNext bool) error {
 	m, state := s.worker.manager, s.getState()
 	isUnverified := func(member keyspace.Replica) bool {
 		return member.NodeID != m.NodeID && member.Role != keyspace.RoleLearner && !m.peers.HasVerifiedDisk(member.NodeID)
@@ -25,10 +27,10 @@ func (s *hostedReplica) exportMergedReplica() error {
 	if m.waitUntil(stepTimeout/2, areVotersVerified); areVotersVerified() {
 		return nil
 	}
-	err := s.exportDifferences(false)
+	err := s.exportDifferences(false, false)
 	if errors.Is(err, errExportTooLarge) {
 		// That takes about the space which the replica's removal frees.
-		err = s.exportDifferences(true)
+		err = s.exportDifferences(true, isRemovalNext)
 	}
 	if err != nil {
 		m.exports.blockedCount.Add(1)
@@ -44,7 +46,7 @@ func (m *Manager) HasBlockedExport() bool { return m.exports.blockedCount.Load()
 
 // exportDifferences exports the newest hot write of each key, unless the cluster has its effect. Without a loss, that
 // leaves only the keys that were changed since, and usually no file.
-func (s *hostedReplica) exportDifferences(isCompressed bool) error {
+func (s *hostedReplica) exportDifferences(isCompressed, mayUseReplicaSpace bool) error {
 	m := s.worker.manager
 	m.exports.comparisonMutex.Lock()
 	defer m.exports.comparisonMutex.Unlock()
@@ -61,11 +63,19 @@ func (s *hostedReplica) exportDifferences(isCompressed bool) error {
 		return err
 	}
 	view, name := capture.View.IncludeUnverified(), formatExportName(&capture.Checkpoint)+"-merged"+writesSuffix
+	limited := m.newLimitedWriter(nil)
 	if isCompressed {
 		name += ".gz"
 	}
+	if mayUseReplicaSpace {
+		var localBytes int64
+		s.runWithReplica(func(r *replica.Replica) {
+			localBytes = engine.SumLocalBytes(r.GetHot().Version.GetReferences()) + r.GetMemtableBytes()
+		})
+		defer m.extendForRemoval(limited, localBytes)()
+	}
 	err = m.replaceExportFile(name, temporarySuffix, func(output io.Writer) error {
-		output = m.newLimitedWriter(output)
+		limited.output, output = output, limited
 		finishOutput := func() error { return nil }
 		if isCompressed {
 			compressor := gzip.NewWriter(output)

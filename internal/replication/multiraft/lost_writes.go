@@ -38,7 +38,7 @@ func (s *hostedReplica) saveLostWritesBeforeRemoval(isMerged bool) error {
 	case err != nil:
 		return cmp.Or(s.saveLostWrites(nil), s.checkConflictSaved())
 	case isMerged || ownerID != 0 && ownerID != s.rangeID:
-		return s.exportMergedReplica()
+		return s.exportMergedReplica(true)
 	case ownerID == 0:
 		return s.exportUncomparedReplica()
 	}

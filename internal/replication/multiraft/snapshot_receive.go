@@ -102,7 +102,7 @@ func (s *hostedReplica) receiveSnapshot(offer *raftSnapshotOffer) error {
 			break
 		} else if err := other.compareAncestors(); err != nil {
 			return err
-		} else if err := other.exportMergedReplica(); err != nil {
+		} else if err := other.exportMergedReplica(false); err != nil {
 			return err
 		}
 	}

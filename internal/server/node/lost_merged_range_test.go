@@ -124,22 +124,38 @@ func TestOverwrittenMergedRangeIsExportedWithinDiskLimit(t *testing.T) {
 	})
 }
 
+// isExportBlocked starts a node with a limit of 32 MiB, whose range of keyCount incompressible values of 400 KiB was merged away.
+func isExportBlocked(t *testing.T, c *nodetest.Cluster, keyCount int, isOverwritten bool) bool {
+	witness := c.Nodes[1]
+	c.KillNode(witness)
+	enforceDiskLimit(t, witness, 32<<20)
+	c.StartNode(witness)
+	keys, value := make([]string, keyCount), make([]byte, 400<<10)
+	random := rand.NewChaCha8([32]byte{})
+	for index := range keys {
+		keys[index] = fmt.Sprint("x", index)
+		_, _ = random.Read(value)
+		c.PutValue(string(value), keys[index])
+	}
+	isRemoved := tryMergeWithoutWitness(c, false, func() {
+		if c.KillNode(c.Nodes[0]); isOverwritten {
+			c.PutValue("changed", keys...)
+		}
+	})
+	c.WaitUntil("the range is removed, or its export blocked", func() bool { return isRemoved() || findProblem(c, "export_blocked").Code != "" })
+	return findProblem(c, "export_blocked").Code != ""
+}
+
+func TestIncompressibleExportTakesSpaceOfItsReplica(t *testing.T) {
+	nodetest.Run(t, lostSplitOptions, func(c *nodetest.Cluster) {
+		if isExportBlocked(t, c, 30, true) {
+			t.Error("status reports export_blocked")
+		}
+	})
+}
+
 func TestKnownIssueIncompressibleExportKeepsMergedReplica(t *testing.T) {
 	nodetest.RunKnownIssue(t, lostSplitOptions, "status reports export_blocked", func(c *nodetest.Cluster, isOverwritten bool) bool {
-		c.Nodes[1].DiskLimit = 32 << 20
-		keys, value := make([]string, 30), make([]byte, 400<<10)
-		random := rand.NewChaCha8([32]byte{})
-		for index := range keys {
-			keys[index] = fmt.Sprint("x", index)
-			_, _ = random.Read(value)
-			c.PutValue(string(value), keys[index])
-		}
-		isRemoved := tryMergeWithoutWitness(c, false, func() {
-			if c.KillNode(c.Nodes[0]); isOverwritten {
-				c.PutValue("changed", keys...)
-			}
-		})
-		c.WaitUntil("the range is removed, or its export blocked", func() bool { return isRemoved() || findProblem(c, "export_blocked").Code != "" })
-		return findProblem(c, "export_blocked").Code != ""
+		return isExportBlocked(t, c, 40, isOverwritten)
 	})
 }

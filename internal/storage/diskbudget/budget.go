@@ -121,6 +121,16 @@ func (b *Budget) ReserveSnapshot(byteCount, replacedBytes int64) bool {
 	return b.reserveSpace(byteCount, func(usage *Usage) bool { return usage.canHoldSnapshot(byteCount, replacedBytes) })
 }
 
+// ReserveReplacement promises up to maxBytes to a file whose completion frees about as much, and returns the promised bytes.
+func (b *Budget) ReserveReplacement(maxBytes int64) int64 {
+	usage := b.MeasureUsage()
+	byteCount := min(maxBytes, usage.getShare(peakLevel+margin)-usage.getPeakBytes())
+	if byteCount <= 0 || !b.ReserveSnapshot(byteCount, byteCount) {
+		return 0
+	}
+	return byteCount
+}
+
 func (b *Budget) reserveSpace(byteCount int64, isAcceptable func(*Usage) bool) bool {
 	b.reservedBytes.Add(byteCount)
 	if usage := b.MeasureUsage(); byteCount > 0 && !isAcceptable(&usage) {
