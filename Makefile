@@ -14,7 +14,7 @@ PROFILE ?=
 DATA_DIR ?= bin
 BENCH_FLAGS ?=
 
-.PHONY: build release fixture schema test test-large test-upgrade test-race test-external simulate planted-bugs fuzz lint check demo bench bench-aged clean
+.PHONY: build release fixture schema test test-large test-upgrade test-race test-race-nodes test-power-loss test-external simulate planted-bugs fuzz lint check demo bench bench-aged clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/tierkv ./cmd/tierkv
@@ -56,10 +56,16 @@ $(PREVIOUS_RELEASE)/previous_client: test/testdata/previous_client/main.go
 		git archive $(PREVIOUS_COMMIT) | tar -x -C "$$source_directory" && cp -r $(<D) "$$source_directory/cmd" && \
 		go build -C "$$source_directory" -trimpath -pgo=off -o $(CURDIR)/$(@D)/ ./cmd/tierkv ./cmd/previous_client
 
-# The tests under test/ run the nodes as separate processes, which the race detector does not instrument.
+# The tests under test/ run the nodes as separate processes, which only test-race-nodes instruments.
 # The tests that are built on internal/devtools/nodetest skip themselves. An instrumented package can take several GB, hence -p.
 test-race:
 	LONG_TESTS=1 go test -race -pgo=off -p 12 -timeout 45m $(UNIT_PACKAGES)
+
+test-race-nodes:
+	.ci/race-nodes
+
+test-power-loss:
+	.ci/power-loss
 
 # The checks that install other programs.
 test-external:
