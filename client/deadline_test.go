@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"testing"
@@ -99,6 +100,26 @@ func TestWriterCloseIsBoundedByTimeout(t *testing.T) {
 		err := writer.Close()
 		if elapsed := time.Since(startTime); err == nil || elapsed < timeout*9/10 || elapsed > timeout*11/10 {
 			t.Errorf("Close returned %v after %s, expected an error after %s", err, elapsed, timeout)
+		}
+	})
+}
+
+func TestWritesOfBusyKeyShareOneWaitForDiskSpace(t *testing.T) {
+	const writeCount = 60
+	respond := func(func() kv.Response) kv.Response { return kv.Response{Status: kv.StatusDiskLimit} }
+	runWithDelayedNode(t, time.Millisecond, respond, func(t *testing.T, client *Client) {
+		refusalCount := 0
+		startTime, writer := time.Now(), client.NewWriter(WriterOptions{OnResult: func(result WriteResult) {
+			if errors.Is(result.Err, ErrDiskLimit) {
+				refusalCount++
+			}
+		}})
+		for range writeCount {
+			requireError(t, writer.PutIf(t.Context(), []byte("k"), nil, RequireAbsent(), 0), nil)
+		}
+		requireError(t, writer.Flush(t.Context()), ErrDiskLimit)
+		if elapsed := time.Since(startTime); refusalCount != writeCount || elapsed > 5*time.Second {
+			t.Errorf("%d writes got ErrDiskLimit in %s, expected %d in at most 5s", refusalCount, elapsed, writeCount)
 		}
 	})
 }

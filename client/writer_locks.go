@@ -159,7 +159,9 @@ func (p *pendingWrite) unblockSuccessor(ready []*router.Operation, finished *rou
 }
 
 // inheritDeadline makes the timeout of a key's waiting writes run from its last result, so that only an outage fails them, and all at once.
+// They likewise share its wait for disk space.
 func inheritDeadline(successor, finished *router.Operation) {
+	successor.FollowsDiskLimit = finished.Response.Status == kv.StatusDiskLimit
 	deadline := finished.Deadline
 	if finished.Response.Status <= kv.StatusConditionFailed {
 		deadline = successor.Renewal.ComputeDeadline(time.Now())

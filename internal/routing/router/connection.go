@@ -94,6 +94,7 @@ type connection struct {
 	inFlight    inFlightTable
 	lateAnswers lateAnswers
 	pacer       pacer
+	transit     transitWindow
 	throttles   [classCount]throttle
 	progress    [classCount]classProgress
 	sequence    uint64
@@ -114,6 +115,8 @@ type connection struct {
 	isHandshakeQueued   bool
 	isHandshakeInFlight bool
 	handshakeTime       time.Time
+	// handshakeFrameNumber is the last handshake's frame in transit.
+	handshakeFrameNumber uint32
 
 	nodeStamp     kv.DeduplicationTime // the node's clock in its newest frame
 	nodeStampTime time.Time

@@ -290,7 +290,7 @@ func (r *Router) handleResponse(operation *Operation, source *connection, now ti
 			attempts.firstFailureTime = cmp.Or(attempts.firstFailureTime, now)
 			attempts.diskLimitWait = now.Sub(attempts.firstFailureTime) + diskLimitTimeout
 		}
-		isOverdue := !attempts.isAmbiguous && now.Sub(attempts.firstFailureTime) >= maxDiskLimitDelay
+		isOverdue := !attempts.isAmbiguous && (operation.FollowsDiskLimit || now.Sub(attempts.firstFailureTime) >= maxDiskLimitDelay)
 		if now.Before(attempts.getDiskLimitEndTime()) && !isOverdue {
 			r.retryLater(operation, now)
 		} else {

@@ -24,17 +24,18 @@ type inFlightTable struct {
 }
 
 type slot struct {
-	operation *Operation // nil if the slot is free
-	tag       uint64
-	sentTick  int
-	weight    int64
-	class     requestClass
-	isWrite   bool
+	operation   *Operation // nil if the slot is free
+	tag         uint64
+	sentTick    int
+	weight      int64
+	class       requestClass
+	isWrite     bool
+	frameNumber uint32 // in the transitWindow
 }
 
 func (t *inFlightTable) getCount() int { return len(t.slots) - len(t.freeIndexes) }
 
-func (t *inFlightTable) addOperation(operation *Operation, tick int) (tag uint64) {
+func (t *inFlightTable) addOperation(operation *Operation, tick int, frameNumber uint32) (tag uint64) {
 	index := len(t.slots)
 	if lastIndex := len(t.freeIndexes) - 1; lastIndex >= 0 {
 		index, t.freeIndexes = int(t.freeIndexes[lastIndex]), t.freeIndexes[:lastIndex]
@@ -43,7 +44,7 @@ func (t *inFlightTable) addOperation(operation *Operation, tick int) (tag uint64
 	}
 	tag = t.slots[index].tag
 	t.slots[index] = slot{
-		operation: operation, tag: tag, sentTick: tick,
+		operation: operation, tag: tag, sentTick: tick, frameNumber: frameNumber,
 		weight: getWeight(&operation.Request), class: operation.getClass(), isWrite: operation.Request.Kind.IsWrite(),
 	}
 	t.weights[t.slots[index].class] += t.slots[index].weight

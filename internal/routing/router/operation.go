@@ -20,6 +20,8 @@ type Operation struct {
 	Renewal *DeadlineRenewal
 	// SkipsBackoff makes the operation complete with its failure where it would wait for its next attempt.
 	SkipsBackoff bool
+	// FollowsDiskLimit makes the first refusal for the disk limit final, since the write before this one has already waited for space.
+	FollowsDiskLimit bool
 	// IsDeferrable lets the first attempt wait up to maxDeferralPeriod for others, or until SendDeferred. The router clears it.
 	IsDeferrable bool
 	// Completer is told exactly once that Response is set.

@@ -119,11 +119,15 @@ func (c *connection) matchAnswers(answers []answer, nodeStamp kv.DeduplicationTi
 		}
 		for i := range chunk {
 			s := c.inFlight.findSlot(chunk[i].tag)
+			if chunk[i].tag == handshakeTag {
+				c.transit.confirmFrame(c.handshakeFrameNumber, c.tick)
+			}
 			if s == nil {
 				c.lateAnswers.recordAnswer(chunk[i].tag, &chunk[i].response)
 				continue
 			}
 			answered := *s
+			c.transit.confirmFrame(answered.frameNumber, c.tick)
 			if chunk[i].response.Status <= kv.StatusConditionFailed {
 				c.progress[answered.class].recordAnswer(&answered, c.tick, now)
 			} else if status := chunk[i].response.Status; status == kv.StatusWrongRange || status == kv.StatusNotLeader {

@@ -65,6 +65,7 @@ func (c *connection) takeFrame() (frame *frameBuffer, sendTime time.Time) {
 	defer c.mutex.Unlock()
 	if c.isHandshakeQueued {
 		c.isHandshakeQueued, c.isHandshakeInFlight = false, true
+		c.handshakeFrameNumber = c.transit.addFrame(0, c.tick)
 		handshakeRequest := newHandshakeRequest(c.router.addressDigest.Load(), c.shouldCompress())
 		frame = beginFrame(now, handshakeRequest.EstimateSize())
 		frame.data = kv.AppendRequest(frame.data, handshakeTag, &handshakeRequest)
@@ -131,7 +132,8 @@ func (c *connection) trimToFrame(sendable *sendQueues) (size int) {
 // encodeFrame requires the mutex.
 func (c *connection) encodeFrame(now time.Time, sendable *sendQueues) *frameBuffer {
 	c.activeTick, c.frameContext = c.tick, kv.FrameContext{}
-	frame := beginFrame(now, c.trimToFrame(sendable))
+	size := c.trimToFrame(sendable)
+	frame, frameNumber := beginFrame(now, size), c.transit.addFrame(size, c.tick)
 	stamp := c.nodeStamp + kv.DeduplicationTime(now.Sub(c.nodeStampTime).Milliseconds())
 	for class := range classCount {
 		for chunk := range slices.Chunk(sendable[class], prefetchCount) {
@@ -147,7 +149,7 @@ func (c *connection) encodeFrame(now time.Time, sendable *sendQueues) *frameBuff
 				} else {
 					operation.Request.Deadline = 0
 				}
-				frame.data = c.appendRequest(frame.data, c.inFlight.addOperation(operation, c.tick), class, &operation.Request)
+				frame.data = c.appendRequest(frame.data, c.inFlight.addOperation(operation, c.tick, frameNumber), class, &operation.Request)
 			}
 		}
 		c.queued.removeFirst(class, len(sendable[class]))

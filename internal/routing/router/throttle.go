@@ -65,7 +65,7 @@ func (c *connection) isThrottled() bool {
 
 // getFreeWeight returns how much of the window of class is unused. It requires the mutex.
 func (c *connection) getFreeWeight(class requestClass) int64 {
-	if c.isAtWriteLimit(class) {
+	if c.isAtWriteLimit(class) || class >= firstDataClass && !c.isLocal && c.transit.isFull() {
 		return 0
 	}
 	return cmp.Or(c.throttles[class].windowWeight, maxInFlightWeight) - c.inFlight.weights[class]

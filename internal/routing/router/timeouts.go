@@ -45,6 +45,7 @@ func (c *connection) checkTimeouts(now time.Time, isTick, hasCancellations bool)
 	if isTick {
 		c.tick++
 		c.tickProgress()
+		c.tickTransit()
 		for class := range classCount {
 			excess = append(excess, c.tickThrottle(class, now)...)
 		}
