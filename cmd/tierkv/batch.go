@@ -98,6 +98,8 @@ type batchLine struct {
 	number  int
 	request kv.Request
 	err     error
+	// sequence is zero unless the line is a change from `feed read`.
+	sequence uint64
 }
 
 func (l *batchLine) newInvalidResponse(err error) kv.Response {
@@ -219,6 +221,7 @@ func (b *batchRun) addLine(number int, text []byte) error {
 		line.err = line.request.Validate()
 	}
 	if b.isAtomic {
+		line.sequence = findSequence(text)
 		return b.atomic.addLine(line)
 	}
 	request, maxCount := &line.request, kv.MaxBatchCount

@@ -26,6 +26,8 @@ var unsentResponse = kv.Response{Status: kv.StatusRetry, Message: "not sent, sin
 // atomicWrite is consecutive lines of one key group.
 type atomicWrite struct {
 	lines []batchLine
+	// sentIndexes selects the lines that no later one supersedes; see shortenFeedWrite.
+	sentIndexes []int
 	// err keeps all lines from being sent.
 	err      error
 	request  kv.Request
@@ -90,10 +92,14 @@ func (a *atomicBatch) addLine(line batchLine) (err error) {
 		}
 		a.open.err = nil
 	}
-	a.open.lines, a.openGroup, a.hasUnreadableKey = append(a.open.lines, line), group, !hasKey
+	a.open.addLine(line)
+	a.openGroup, a.hasUnreadableKey = group, !hasKey
 	if line.err != nil {
 		a.open.err = cmp.Or(a.open.err, fmt.Errorf("not sent, since line %d is invalid and may belong to the same atomic write", line.number))
-	} else if a.open.err == nil {
+	} else if a.open.err == nil && a.open.checkLimits() != nil {
+		if err := a.shortenFeedWrite(); err != nil {
+			return err
+		}
 		a.open.err = a.open.checkLimits()
 	}
 	if a.open.err != nil {
@@ -103,12 +109,16 @@ func (a *atomicBatch) addLine(line batchLine) (err error) {
 	return nil
 }
 
+func (w *atomicWrite) addLine(line batchLine) {
+	w.lines, w.sentIndexes = append(w.lines, line), append(w.sentIndexes, len(w.lines))
+}
+
 func (w *atomicWrite) checkLimits() error {
 	size := 0
-	for index := range w.lines {
+	for _, index := range w.sentIndexes {
 		size += w.lines[index].request.GetDataSize()
 	}
-	if len(w.lines) > kv.MaxAtomicCount || size > kv.MaxAtomicSize {
+	if len(w.sentIndexes) > kv.MaxAtomicCount || size > kv.MaxAtomicSize {
 		return fmt.Errorf("the atomic write from line %d has more than %d writes or %d bytes", w.lines[0].number, kv.MaxAtomicCount, kv.MaxAtomicSize)
 	}
 	return nil
@@ -119,10 +129,11 @@ func (a *atomicBatch) closeWrite() error {
 	if len(a.open.lines) == 0 {
 		return nil
 	}
-	write := &atomicWrite{lines: a.open.lines, err: a.open.err, response: unsentResponse}
+	write := &atomicWrite{lines: a.open.lines, sentIndexes: a.open.sentIndexes, err: a.open.err, response: unsentResponse}
 	a.open.lines, a.closed, a.lineCount = make([]batchLine, 0, 2), append(a.closed, write), a.lineCount+len(write.lines)
+	a.open.sentIndexes = make([]int, 0, 2)
 	mutations, round := make([]kv.Mutation, 0, 4), 0
-	for index := range write.lines {
+	for _, index := range write.sentIndexes {
 		request := &write.lines[index].request
 		mutations, round = append(mutations, request.GetMutation()), max(round, a.nextRoundByKey[string(request.Key)])
 		a.size += request.GetDataSize()
@@ -170,7 +181,7 @@ func (a *atomicBatch) runClosed() error {
 				response = line.newInvalidResponse(err)
 			}
 			status := response.Status.String()
-			if response.GetSkipped().Contains(index) {
+			if sentIndex, isSent := slices.BinarySearch(write.sentIndexes, index); isSent && response.GetSkipped().Contains(sentIndex) {
 				status = skippedStatus
 			}
 			printErr = cmp.Or(printErr, a.run.recordResult(line, &response, status))
