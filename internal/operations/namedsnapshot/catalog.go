@@ -133,13 +133,13 @@ func (s *service) planAdoptions(
 		_, isFound := state.Snapshots.FindByID(location.ID)
 		return isFound
 	})
-	for _, record := range s.newStore(timeout).ReadRecords(unknown) {
+	for _, record := range s.newStore(timeout).SampleRecords(unknown) {
 		switch {
 		case record.Err == nil:
 			commands = append(commands, system.SnapshotCommand{Adopt: &record.Descriptor})
 		case objstore.IsDamage(record.Err):
 			s.Logger.Warn("a snapshot keeps its objects, but its publication record is damaged", "error", record.Err)
-		default:
+		case unreadErr == nil:
 			unreadErr = fmt.Errorf("snapshot %s may have that name, but its record is unreadable: %w", record.Location.ID, record.Err)
 		}
 	}

@@ -3,7 +3,9 @@ package namedsnapshot_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"path"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,14 +35,14 @@ func TestNextLeaderReplacesPartialPublicationRecord(t *testing.T) {
 	})
 }
 
-// unreadableStore fails each read of one object.
+// unreadableStore fails each read of the objects whose names start with name, unless that is empty.
 type unreadableStore struct {
 	objstore.Store
 	name *string
 }
 
 func (s unreadableStore) Get(name string, offset, length int64, deadline time.Time) ([]byte, error) {
-	if name == *s.name {
+	if *s.name != "" && strings.HasPrefix(name, *s.name) {
 		return nil, errors.New("internal error")
 	}
 	return s.Store.Get(name, offset, length, deadline)
@@ -90,4 +92,27 @@ func TestUnreadableRecordOfUnknownSnapshotReservesEveryName(t *testing.T) {
 		_, err = c.NewSnapshotClient().OpenSnapshot("other")
 		requireStatus(t, err, kv.StatusRetry, "record is unreadable")
 	})
+}
+
+func TestUnreadableRecordsDoNotDelayTheList(t *testing.T) {
+	for _, unknownCount := range []int{0, 200} {
+		var unreadablePrefix string
+		wrapStore := func(store objstore.Store) objstore.Store { return unreadableStore{store, &unreadablePrefix} }
+		nodetest.Run(t, nodetest.Options{WrapStore: wrapStore}, func(c *nodetest.Cluster) {
+			c.PutValue("value", "key")
+			c.CreateSnapshot("bill")
+			unreadablePrefix = path.Dir(c.Bucket.ListObjects("snapshots/")[0].Name)
+			for index := range unknownCount {
+				c.RequireNoError(c.Bucket.Put(fmt.Sprintf("%s/%016x", unreadablePrefix, index+1), []byte("record"), time.Time{}))
+			}
+			c.KillNode(c.FindSystemLeader())
+			for range 40 {
+				startTime := c.Now()
+				if requireNames(t, c, "bill"); c.Now().Sub(startTime) > 5*time.Second {
+					t.Errorf("with %d unknown records the list took %s, expected at most 5 s", unknownCount, c.Now().Sub(startTime))
+				}
+				c.Sleep(2 * time.Second)
+			}
+		})
+	}
 }

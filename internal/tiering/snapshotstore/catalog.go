@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/codec"
@@ -161,10 +162,29 @@ type Record struct {
 
 // ReadRecords returns a Record for each location, so that one failure affects no other snapshot.
 func (s Store) ReadRecords(locations []Location) []Record {
+	return s.readRecords(locations, len(locations))
+}
+
+// SampleRecords is ReadRecords for a caller that repeats it. It ends after about one timeout however many records are unreadable,
+// and reports the remaining ones as such. It starts at a random index, so that no record stays behind them.
+func (s Store) SampleRecords(locations []Location) []Record {
+	if len(locations) > descriptorConcurrency {
+		offset := s.Scheduler.Random().IntN(len(locations))
+		locations = slices.Concat(locations[offset:], locations[:offset])
+	}
+	return s.readRecords(locations, descriptorConcurrency/2)
+}
+
+func (s Store) readRecords(locations []Location, maxFailureCount int) []Record {
 	records := make([]Record, len(locations))
+	var failureCount atomic.Int64
 	_ = sched.RunParallel(s.Scheduler, len(locations), descriptorConcurrency, func(index int) error {
-		descriptor, err := s.readDescriptor(locations[index])
-		records[index] = Record{locations[index], descriptor, err}
+		record := &records[index]
+		if record.Location = locations[index]; failureCount.Load() >= int64(maxFailureCount) {
+			record.Err = fmt.Errorf("not read after the failures of %d other records", maxFailureCount)
+		} else if record.Descriptor, record.Err = s.readDescriptor(record.Location); record.Err != nil && !objstore.IsDamage(record.Err) {
+			failureCount.Add(1)
+		}
 		return nil
 	})
 	return records
