@@ -12,6 +12,6 @@ Found by a model-run check of the fixes of the RESP server.
 
 **Cost.** An uncached key of a batch above 4 keys takes one more round trip to its leader. A get has a new bit in the client frame, sent only to nodes that offer it.
 
-**Still open.** A part has at most 4,096 commands, and fewer without memory for its keys; each part with an unreadable key takes 10 s (`TestKnownIssueUnreadableKeysDelayTheNextPart`). Replies are ordered, so the bound on memory also bounds how far a pipeline can run ahead. Objects for which the bucket is silent share a window with readable ones (`TestKnownIssueUnreadableObjectsFailOtherColdKeysOfABatch`); they look like a slow bucket, for which the window must hold.
+**Left open then.** A part has at most 4,096 commands, and fewer without memory for its keys; each part with an unreadable key takes 10 s ([fix](each-part-takes-a-timeout.md)). Replies are ordered, so the bound on memory also bounds how far a pipeline can run ahead. Objects for which the bucket is silent share a window with readable ones ([fix](silent-objects-fill-the-window.md)); they look like a slow bucket, for which the window must hold.
 
 **Tests.** `TestManyUnreadableKeysDoNotUseUpTheDeadlineOfABatch`, `TestRangeWithoutLeaderDoesNotFailColdKeys`, `TestUnreadableKeysOfAPipelineShareOneTimeout`, `TestUnreadableKeysDoNotDelayLaterCommands`, `TestGetCachedNeverReadsTheBucket`. `TestColdKeysDoNotFailTheOtherKeysOfABatch` has its 100 cold keys again.

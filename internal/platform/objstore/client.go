@@ -192,14 +192,17 @@ func (c call) sendRequest(operation Operation, size int64, send func(deadline ti
 // requests that are about to be abandoned.
 func (c call) acquireSlot() (requestSlot, bool) {
 	margin := min(c.client.timeouts.getTimeout()/timeoutMargin, c.deadline.Sub(c.client.scheduler.Now())/2)
-	return c.client.limiter.acquireSlot(c.priority, c.objectName, c.deadline.Add(-margin), c.wasThrottled)
+	return c.client.limiter.acquireSlot(c.priority, c.objectName, c.startTime, c.deadline.Add(-margin), c.wasThrottled)
 }
 
 // sendAdmitted is sendRequest for a caller that holds a limiter slot, which it releases.
 func (c call) sendAdmitted(slot requestSlot, operation Operation, size int64, send func(deadline time.Time) error) error {
 	client, breaker := c.client, &c.client.breakers[c.priority]
 	sendTime := client.scheduler.Now()
-	if err := breaker.admitRequest(&c, sendTime); err != nil {
+	if err := breaker.admitRequest(&c, sendTime); errors.Is(err, ErrThrottled) {
+		client.limiter.returnSlot(slot)
+		return err
+	} else if err != nil {
 		client.limiter.releaseSlot(slot, nil)
 		return err
 	}

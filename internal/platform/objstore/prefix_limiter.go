@@ -62,9 +62,9 @@ func (l *prefixLimiter) newSlot(priority Priority, objectName string) requestSlo
 }
 
 // acquireSlot reports false if deadline passes before the request is admitted.
-func (l *prefixLimiter) acquireSlot(priority Priority, objectName string, deadline time.Time, isRetry bool) (requestSlot, bool) {
+func (l *prefixLimiter) acquireSlot(priority Priority, objectName string, startTime, deadline time.Time, isRetry bool) (requestSlot, bool) {
 	slot := l.newSlot(priority, objectName)
-	return slot, l.acquireLimiters(slot, func(limiter *limiter) bool { return limiter.acquireSlot(priority, deadline, isRetry) })
+	return slot, l.acquireLimiters(slot, func(limiter *limiter) bool { return limiter.acquireSlot(priority, startTime, deadline, isRetry) })
 }
 
 // tryAcquireSlot is acquireSlot without waiting.
@@ -103,6 +103,14 @@ func (l *prefixLimiter) releaseSlot(slot requestSlot, overloadErr error) {
 		windowChange = max(windowChange, 0)
 	}
 	l.allRequests.releaseSlot(slot.priority, windowChange)
+}
+
+// returnSlot is releaseSlot for a request that was not sent, and changes no window.
+func (l *prefixLimiter) returnSlot(slot requestSlot) {
+	if slot.isOverloaded {
+		l.overloadedRequests.releaseSlot(slot.priority, 0)
+	}
+	l.allRequests.releaseSlot(slot.priority, 0)
 }
 
 func (l *prefixLimiter) recordOverload(slot requestSlot, isThrottled bool) {

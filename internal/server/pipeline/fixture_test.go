@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"runtime"
@@ -27,12 +28,14 @@ type testNode struct {
 	bucketInterval, bucketLatency time.Duration
 	// electionTime is when the range of the keys with the prefix "electing" gets a leader.
 	electionTime time.Time
+	// namesObjects puts the cold keys of each prefix in one object. Otherwise the node names none, like release 0.4.
+	namesObjects bool
 
 	mutex          sync.Mutex
 	bucketIdleTime time.Time
 	// responseTimes has the end of each key's last request, which concurrent reads share. Nothing is cached.
-	responseTimes map[string]time.Time
-	requestCount  int
+	responseTimes                    map[string]time.Time
+	requestCount, silentRequestCount int
 }
 
 func runWithNode(t *testing.T, memoryLimit int64, valueSize int, run func(*testNode)) {
@@ -61,9 +64,14 @@ func (n *testNode) serveCall(_ keyspace.NodeID, call *kv.Call, _ func() kv.Respo
 	defer n.mutex.Unlock()
 	if strings.HasPrefix(key, "cold") {
 		if call.AvoidsBucket {
-			call.Complete(kv.NeedsBucketResponse)
+			response := kv.NeedsBucketResponse
+			if n.namesObjects {
+				response.ResumeKey, _, _ = bytes.Cut(bytes.Clone(call.Key), []byte("/"))
+			}
+			call.Complete(response)
 			return
 		} else if strings.HasPrefix(key, "cold-silent") {
+			n.silentRequestCount++
 			return
 		} else if !n.responseTimes[key].After(now) {
 			n.requestCount++

@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"cmp"
 	"container/heap"
 	"time"
 
@@ -21,8 +22,9 @@ const (
 
 type lane struct {
 	// deferred is empty in laneFirst, whose steps wait in Pipeline.ready.
-	deferred      stepHeap
-	inFlightCount int
+	deferred stepHeap
+	// overdueCount of the reads in flight are overdue, which only those of laneBucket can be.
+	inFlightCount, overdueCount int
 	// stallTime is the start of the first read since the lane's last success, or zero.
 	stallTime time.Time
 	// isEnded is set once the lane refuses the steps that have had no result.
@@ -32,7 +34,9 @@ type lane struct {
 }
 
 // isDirect reports whether all reads fit in the smallest window of every lane, and so need not be told apart.
-func (p *Pipeline) isDirect() bool { return p.addedReadCount <= router.MinBucketReadCount }
+func (p *Pipeline) isDirect() bool {
+	return p.addedReadCount <= router.MinBucketReadCount && p.earlierStalls.IsEmpty()
+}
 
 func (p *Pipeline) hasDeferredSteps() bool {
 	return len(p.lanes[laneRetry].deferred)+len(p.lanes[laneBucket].deferred) > 0
@@ -50,7 +54,7 @@ func (p *Pipeline) getWindow(kind laneKind) *window {
 }
 
 func (p *Pipeline) isLaneFull(kind laneKind) bool {
-	return p.lanes[kind].inFlightCount >= p.getWindow(kind).getSize()
+	return p.lanes[kind].inFlightCount-p.lanes[kind].overdueCount >= p.getWindow(kind).getSize()
 }
 
 func (p *Pipeline) enterLane(s *Step, kind laneKind) {
@@ -69,6 +73,7 @@ func (p *Pipeline) leaveLane(s *Step) {
 	}
 	p.getWindow(s.lane).recordRead(s.ValueSize)
 	if s.lane == laneBucket {
+		p.finishObjectRead(s, isSuccess)
 		p.options.BucketWindow.FinishRead(l.inFlightCount, s.startTime, time.Since(s.startTime), isSuccess)
 	}
 }
@@ -78,12 +83,16 @@ func (p *Pipeline) deferRead(s *Step) bool {
 	kind := laneRetry
 	if s.Response.NeedsBucket() {
 		kind = laneBucket
+		p.assignObject(s)
 	} else if s.lane == laneBucket && s.Response.Status == kv.StatusRetry && p.isBucketServing(s.startTime) {
 		kind = laneBucket
-	} else if !s.SkipsBackoff || s.isLastAttempt || s.Response.Status != kv.StatusRetry {
+		s.object.resetStall()
+	} else if !s.SkipsBackoff || s.isLastAttempt || s.Response.Status != kv.StatusRetry || p.isRangeStalled(s.Request.RangeID) {
 		return false
 	}
-	s.state = stateDeferred
+	if s.state = stateDeferred; kind == laneRetry {
+		s.object = nil
+	}
 	heap.Push(&p.lanes[kind].deferred, s)
 	return true
 }
@@ -92,7 +101,17 @@ func (p *Pipeline) deferRead(s *Step) bool {
 // meanwhile has queued behind those of other nodes, so it gets another Timeout.
 func (p *Pipeline) isBucketServing(startTime time.Time) bool {
 	successTime := p.lanes[laneBucket].successTime
-	return p.options.Timeout != 0 && successTime.After(startTime) && time.Since(successTime) < stallTimeout
+	return p.options.Timeout != 0 && successTime.After(startTime) && time.Since(successTime) < stallTimeout || p.updateBacklogTime()
+}
+
+// updateBacklogTime reports whether the node's reads succeed only after half of Timeout, so that all those of one pipeline may still be queued.
+func (p *Pipeline) updateBacklogTime() bool {
+	now := time.Now()
+	isBehind := p.options.Timeout != 0 && p.options.BucketWindow.IsServingBacklog(now, stallTimeout, p.options.Timeout/2)
+	if isBehind {
+		p.backlogTime = now
+	}
+	return isBehind
 }
 
 // isBehindDroppedValue reports whether a further value of the command would be dropped, as an earlier one was.
@@ -113,15 +132,7 @@ func (p *Pipeline) startDeferredSteps(kind laneKind, deadline time.Time, isExpir
 	}
 	for now := time.Now(); len(l.deferred) > 0; {
 		s := l.deferred[0]
-		c, stepDeadline := s.command, deadline
-		if p.options.Timeout != 0 && !l.stallTime.IsZero() {
-			if stepDeadline = l.stallTime.Add(p.options.Timeout); stepDeadline.Before(s.Deadline) {
-				stepDeadline = s.Deadline
-			}
-			if deadline.Before(stepDeadline) {
-				stepDeadline = deadline
-			}
-		}
+		c, stepDeadline := s.command, p.getLaneDeadline(s, kind, now, deadline)
 		refusal := p.findDenial(s)
 		switch {
 		case refusal != nil:
@@ -139,11 +150,17 @@ func (p *Pipeline) startDeferredSteps(kind laneKind, deadline time.Time, isExpir
 			if refusal = &s.Response; kind == laneBucket {
 				refusal = &noBucketResponse
 			}
-		case p.isBehindDroppedValue(c), p.isLaneFull(kind), kind == laneBucket && !p.options.BucketWindow.TryStartRead(l.inFlightCount):
+		case p.isBehindDroppedValue(c), p.isLaneFull(kind):
+			return
+		case p.isObjectFull(s.object, now):
+			heap.Push(&s.object.waiting, heap.Pop(&l.deferred))
+			continue
+		case kind == laneBucket && !p.options.BucketWindow.TryStartRead(l.inFlightCount, l.overdueCount):
 			return
 		}
 		if heap.Pop(&l.deferred); refusal != nil {
 			s.Response = *refusal
+			p.releaseWaitingStep(s.object)
 			p.acceptResponse(s)
 			continue
 		}
@@ -152,10 +169,36 @@ func (p *Pipeline) startDeferredSteps(kind laneKind, deadline time.Time, isExpir
 		}
 		if s.startTime = now; kind == laneBucket {
 			p.markCold(c)
+			p.startObjectRead(s)
 		}
 		p.enterLane(s, kind)
 		p.submitStep(s, stepDeadline)
 	}
+}
+
+// getLaneDeadline returns the deadline of an attempt of s that starts at now: one timeout after the lane or its object
+// began to stall, but not before that of its first attempt, unless the bucket has already timed out for this caller.
+func (p *Pipeline) getLaneDeadline(s *Step, kind laneKind, now, deadline time.Time) time.Time {
+	if p.options.Timeout == 0 {
+		return deadline
+	}
+	stallTime := cmp.Or(p.lanes[kind].stallTime, now)
+	if o := s.object; o != nil && !o.stallTime.IsZero() && o.stallTime.Before(stallTime) {
+		stallTime = o.stallTime
+	}
+	if kind == laneBucket && stallTime.Before(p.backlogTime) {
+		stallTime = p.backlogTime
+	}
+	stepDeadline := stallTime.Add(p.options.Timeout)
+	if kind == laneBucket && p.earlierStalls.isBucketStalled {
+		stepDeadline = stallTime.Add(2 * p.options.BucketWindow.GetOverdueDelay(now))
+	} else if stepDeadline.Before(s.Deadline) {
+		stepDeadline = s.Deadline
+	}
+	if deadline.Before(stepDeadline) {
+		return deadline
+	}
+	return stepDeadline
 }
 
 // retryQueuedReads gives the queue of laneRetry one more attempt in laneFirst before a shared deadline, since the reads that

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 )
 
 func TestManyUnreadableKeysDoNotUseUpTheDeadlineOfABatch(t *testing.T) {
@@ -125,6 +127,23 @@ func TestQueuedKeysOfABatchWaitUntilItsDeadline(t *testing.T) {
 		n.electionTime = time.Now().Add(testTimeout - maxRereadDuration/2)
 		if count := n.runBatch(listKeys("electing", 1000), testTimeout); count != 1000 {
 			t.Errorf("%d keys were read, expected 1000", count)
+		}
+	})
+}
+
+func TestPipelineBehindTheBacklogOfASuddenThrottleWaitsForItsTurn(t *testing.T) {
+	runWithNode(t, 0, 10, func(n *testNode) {
+		n.bucketLatency = 100 * time.Millisecond
+		var callers sync.WaitGroup
+		defer callers.Wait()
+		callers.Go(func() { n.runBatch(listKeys("cold", kv.MaxBatchCount), 30*time.Second) })
+		time.Sleep(1550 * time.Millisecond)
+		n.mutex.Lock()
+		n.bucketInterval = time.Second / 40
+		n.mutex.Unlock()
+		time.Sleep(500 * time.Millisecond)
+		if count := n.runGets(listKeys("cold-later", 100)); count != 100 {
+			t.Errorf("%d keys were read, expected 100", count)
 		}
 	})
 }

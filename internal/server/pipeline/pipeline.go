@@ -45,6 +45,8 @@ type Options struct {
 	UnknownKeys *KeySet
 	// Failures, if set, collects the failures that the steps of later pipelines share.
 	Failures *FailureSet
+	// Stalls, if set, collects the causes of timeouts, for which the steps of later pipelines wait only briefly.
+	Stalls *StallSet
 	// GetStopDeadline returns zero until the node stops. Steps end by that time; see also IsStopGraceOver.
 	GetStopDeadline func() time.Time
 	// IsAbandoned, if set, reports whether the caller has stopped waiting. Authorize then refuses its steps.
@@ -92,15 +94,18 @@ type Step struct {
 	// keptSize is the size of the value that the step has or has dropped, and reservedSize the memory for all its copies.
 	keptSize, reservedSize int
 	failures               *keyFailures
-	startTick              int
 	// startTime is set only in the later lanes.
 	startTime time.Time
+	object    *objectQueue
+	startTick int32
 	state     stepState
 	lane      laneKind
 	// hasResult is set once the first attempt has ended, isInWindow while the window counts a write, and isFinal once next may start.
 	hasResult, isInWindow, isFinal bool
 	// isLastAttempt is set for a read that has timed out in the queue of laneRetry, and gets one more attempt in laneFirst.
 	isLastAttempt bool
+	// isOverdue is set while an attempt in laneBucket has left the window.
+	isOverdue bool
 	// isPinned is set once the value is covered by PinBudget, and so is never dropped.
 	isPinned bool
 	// expectedSize, if hasExpectedSize is set, is the size of the key's value after the step unless another caller writes it.

@@ -38,11 +38,16 @@ type runState struct {
 	isHeadSlow, needsFlush, isWaitingForMemory bool
 	// rereadTime, unless it is zero, is when the slow steps must end, so that dropped values can be read before the shared deadline.
 	rereadTime, sharedDeadline time.Time
+	// backlogTime is when updateBacklogTime last reported true. No timeout of laneBucket starts earlier.
+	backlogTime time.Time
 	// isRestarting ends the only command without a delivery.
 	isRestarting bool
 	// hasRetriedQueue is set by retryQueuedReads.
 	hasRetriedQueue bool
 	outputState
+	objectState
+	// earlierStalls is Options.Stalls at the start of Run.
+	earlierStalls StallSet
 }
 
 // Run delivers every command. After a stop's grace, those that have not started get StoppingResponse.
@@ -51,6 +56,7 @@ func (p *Pipeline) Run(ctx context.Context) {
 	defer p.mutex.Unlock()
 	p.runState = runState{isRunning: true}
 	p.updateRightsVersion()
+	p.loadEarlierStalls()
 	if p.options.skipsLaterLanes {
 		p.endLaterLanes()
 	}
@@ -104,7 +110,7 @@ func (p *Pipeline) Run(ctx context.Context) {
 		p.releaseMemory(c)
 		p.releasePins(c)
 	}
-	p.isRunning, p.pinQueue = false, nil
+	p.isRunning, p.pinQueue, p.objectState = false, nil, objectState{}
 	p.timer.Stop()
 }
 

@@ -2,7 +2,7 @@ package pipeline
 
 // A node can have a million waiting steps, so a tick visits them only when something has changed (journal/bugs/waiting-pipelines-consume-cpu.md).
 type tickState struct {
-	tickCount int
+	tickCount int32
 	// sampledSteps has a recent read and a recent write, or nil if none has been in flight since the last visit of all steps.
 	// Until rightsVersion changes, a denial of any step is also one of these.
 	sampledSteps  [2]*Step
@@ -24,6 +24,9 @@ func (p *Pipeline) runTick() {
 		return
 	}
 	p.tickCount++
+	if p.markOverdueReads(); p.lanes[laneBucket].inFlightCount > 0 {
+		p.updateBacklogTime()
+	}
 	p.yieldKeyMemory()
 	p.isHeadSlow, p.needsFlush = p.hasSlowHead(), true
 	mustEndSlowSteps := p.isRereadDue() && p.isDelayingReads()

@@ -39,6 +39,7 @@ func newBatch(clusterRouter *router.Router, account *responsebudget.Account, tim
 	return &batch{keys: account.NewReservation(), Options: pipeline.Options{
 		Router: clusterRouter, Account: account, Windows: pipeline.NewWindows(), Timeout: timeout, IsReadFailureShared: true,
 		GetStopDeadline: func() time.Time { return time.Time{} }, UnknownKeys: new(pipeline.KeySet), Failures: new(pipeline.FailureSet),
+		Stalls: new(pipeline.StallSet),
 	}}
 }
 

@@ -49,6 +49,8 @@ type session struct {
 	recorder audit.Recorder
 	// detectPipelineEnd, if set, is limitedConnection.detectPipelineEnd.
 	detectPipelineEnd func(hasUnparsedInput, hasPipelinedWrites bool) (isStream bool)
+	// hasUnreadInput, if set, reports whether the connection has input beyond the reader's buffer.
+	hasUnreadInput func() bool
 
 	name    string
 	isRESP3 bool
@@ -150,10 +152,19 @@ func (s *session) writeReplies() error {
 
 // finishReplies sends the last replies of a batch.
 func (s *session) finishReplies(hasPipelinedWrites bool) error {
+	s.updateStalls()
 	if s.replies = nil; !s.isClosing && s.detectPipelineEnd != nil {
 		s.isClosing = s.detectPipelineEnd(len(s.reader.unparsed) > 0, hasPipelinedWrites)
 	}
 	return s.flushOutput()
+}
+
+// updateStalls keeps the causes of timeouts only for input that the client has sent without the last replies.
+func (s *session) updateStalls() {
+	stalls := s.batch.Stalls
+	if stalls.RemoveExpired(s.batch.Timeout); !stalls.IsEmpty() && len(s.reader.unparsed) == 0 && (s.hasUnreadInput == nil || !s.hasUnreadInput()) {
+		*stalls = pipeline.StallSet{}
+	}
 }
 
 // deliverReply writes the reply of the next command with steps, and the literal ones that follow it.

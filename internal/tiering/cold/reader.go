@@ -42,7 +42,9 @@ type Options struct {
 // A missing object is normal if the manifest has changed since the read began.
 type ReadError struct {
 	Span keyspace.Span
-	Err  error
+	// Object holds the table that could not be read.
+	Object manifest.ObjectID
+	Err    error
 }
 
 // Error implements error.
@@ -182,7 +184,7 @@ func (r *Reader) DropCachedBlocks(m manifest.Manifest) {
 }
 
 func newReadError(reference *manifest.Reference, err error) error {
-	return &ReadError{Span: reference.Span, Err: err}
+	return &ReadError{Span: reference.Span, Object: reference.Table.Object, Err: err}
 }
 
 // getCacheKey returns the key of the bytes at offset in the table. It does not name a range, so splits and merges keep the cache.

@@ -61,7 +61,7 @@ func (r *Reader) GetValue(view nodeapi.View, key []byte, reservation kv.Response
 	var timing kv.ReadTiming
 	if isCold && avoidsBucket {
 		if value, presence, err = r.Cold.GetCached(runs, key, memory.admitColdBlock); errors.Is(err, cold.ErrNotCached) {
-			return kv.NeedsBucketResponse, nil
+			return newNeedsBucketResponse(err), nil
 		}
 	} else if isCold {
 		defer r.leaveColdRead()
@@ -74,6 +74,15 @@ func (r *Reader) GetValue(view nodeapi.View, key []byte, reservation kv.Response
 	response := replica.NewGetResponse(value, presence)
 	response.IsCold, response.Timing = isCold, timing
 	return response, err
+}
+
+// newNeedsBucketResponse names the object of a *cold.ReadError, so that a batch can tell which of its keys wait for the same one.
+func newNeedsBucketResponse(err error) kv.Response {
+	response := kv.NeedsBucketResponse
+	if readErr, isFound := errors.AsType[*cold.ReadError](err); isFound {
+		response.ResumeKey = readErr.Object.Random[:]
+	}
+	return response
 }
 
 // enterColdRead counts a read that may reach the bucket. The caller calls leaveColdRead whatever the result.
