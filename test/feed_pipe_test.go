@@ -1,13 +1,20 @@
 package test
 
 import (
+	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // The lines have 64 bytes, so a full pipe would end with a whole line, and inside a write of three.
@@ -43,5 +50,71 @@ func TestKilledFeedReadDividesNoAtomicWrite(t *testing.T) {
 	err = writer.Run()
 	if rowCount := strings.Count(c.runCommand("scan"), "copy"); err == nil || rowCount%3 != 0 || rowCount == 0 {
 		t.Errorf("batch write has applied %d rows, and its error is %v, expected whole writes of 3 rows and an error", rowCount, err)
+	}
+}
+
+func TestFeedPartsShareAPipeWithoutSplicingLines(t *testing.T) {
+	c := startGroupCluster(t)
+	c.runCommand("feed", "create", "all")
+	// The lines of each part exceed the pipe, so both runs block inside a batch.
+	const keyCount = 1000
+	var lines []string
+	for index := range keyCount {
+		lines = append(lines, fmt.Sprintf(`{"key":"m/%04d/a","value":"%s"}`, index, strings.Repeat(fmt.Sprintf("%04d", index), 500)))
+	}
+	c.tryAtomicBatch(lines...).requireSuccess(t)
+	pipeReader, pipeWriter, err := os.Pipe()
+	requireNoError(t, err)
+	defer pipeReader.Close()
+	for _, part := range []string{"1/2", "2/2"} {
+		reader := exec.CommandContext(newOperationContext(t), getProgram(t), "feed", "read", "all", "--json", "--part", part,
+			"--cursor-file", filepath.Join(t.TempDir(), "cursor"), "--endpoints", c.Nodes[0].Address)
+		reader.Stdout = pipeWriter
+		requireNoError(t, reader.Start())
+		defer func() { requireNoError(t, reader.Wait()) }()
+	}
+	requireNoError(t, pipeWriter.Close())
+	intactCount := 0
+	for scanner := bufio.NewScanner(pipeReader); scanner.Scan(); time.Sleep(time.Millisecond) {
+		if prefix, _, _ := strings.Cut(scanner.Text(), `,"sequence":`); slices.Contains(lines, prefix+"}") {
+			intactCount++
+		}
+	}
+	if intactCount != keyCount {
+		t.Errorf("%d lines are intact, expected %d", intactCount, keyCount)
+	}
+}
+
+func TestAtomicBatchRefusesTheLastWriteOfAFullFeedFile(t *testing.T) {
+	c := startGroupCluster(t)
+	c.runCommand("feed", "create", "all")
+	// The lines have 64 bytes, so the limit on the file's size cuts a write of three at the end of a line.
+	var lines []string
+	for index := range 300 {
+		lines = append(lines, fmt.Sprintf(`{"key":"m/%04d/%d","value":"012345678901"}`, index/3, index%3))
+	}
+	c.tryAtomicBatch(lines...).requireSuccess(t)
+	path := filepath.Join(t.TempDir(), "changes")
+	readFeed := func(sizeLimit string) (lineCount int) {
+		const script = `ulimit -f "$1"; "$2" feed read all --json --cursor-file "$3.cursor" --endpoints "$4" >> "$3"`
+		_ = exec.CommandContext(newOperationContext(t), "sh", "-c", script, "sh", sizeLimit, getProgram(t), path, c.Nodes[0].Address).Run()
+		content, err := os.ReadFile(path)
+		requireNoError(t, err)
+		return bytes.Count(content, []byte("\n"))
+	}
+	if lineCount := readFeed("8"); lineCount%3 == 0 {
+		t.Fatalf("the full file has %d lines, expected it to end inside a write", lineCount)
+	} else if _, err := unix.Getxattr(path, "user.tierkv.batch", nil); errors.Is(err, unix.ENOTSUP) {
+		t.Skip("the file system has no extended attributes")
+	}
+	writer := exec.CommandContext(newOperationContext(t), getProgram(t), "batch", "write", "--atomic", "--file", path, "--endpoints", c.Nodes[0].Address)
+	output, err := writer.Output()
+	appliedCount := bytes.Count(output, []byte("\tok\n"))
+	if err == nil || appliedCount%3 != 0 {
+		t.Errorf("batch write has applied %d lines, and its error is %v, expected whole writes and an error", appliedCount, err)
+	}
+	// The applied lines are new changes of the same feed.
+	if lineCount := readFeed("unlimited"); lineCount%3 != 0 || lineCount < len(lines)+appliedCount {
+		t.Errorf("the file has %d lines after the next run, expected whole writes of at least %d", lineCount, len(lines)+appliedCount)
 	}
 }

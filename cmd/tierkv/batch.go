@@ -77,6 +77,8 @@ type batchRun struct {
 	hasKeyLines             bool
 	isAtomic, showsProgress bool
 	progressTime            time.Time
+	// inputFile is nil unless the input is a file or pipe.
+	inputFile *os.File
 	// atomic, which isAtomic adds, replaces lines.
 	atomic *atomicBatch
 
@@ -134,6 +136,7 @@ func addBatchFlags(command *cobra.Command) *batchRun {
 					return err
 				}
 			}
+			b.inputFile, _ = input.(*os.File)
 			flushLines := func(isBatchEnd bool) (hasKeptLines bool, _ error) {
 				err := cmp.Or(b.runCompleteLines(isBatchEnd), output.Flush())
 				if b.hasFeedLines && b.counts[exitUsage] > 0 {
@@ -193,7 +196,11 @@ func (b *batchRun) addInput(arguments []string, input *flushingReader) error {
 	}
 	runRemaining := b.runLines
 	if b.isAtomic {
-		runRemaining = func() error { return b.atomic.finishInput(scanner.Err()) }
+		readErr := scanner.Err()
+		if _, isUnfinished := findUnfinishedBatch(b.inputFile); isUnfinished && readErr == nil {
+			readErr = errors.New("`feed read` has not finished its last batch")
+		}
+		runRemaining = func() error { return b.atomic.finishInput(readErr) }
 	}
 	if err := runRemaining(); err != nil || scanner.Err() == nil {
 		return err

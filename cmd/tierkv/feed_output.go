@@ -18,6 +18,7 @@ var changeLinePattern = regexp.MustCompile(`^(\{("|$)|\d+\t)`)
 
 // feedOutput is the standard output of `feed read`.
 type feedOutput struct {
+	ctx    context.Context //nolint:containedctx // A feedOutput lasts for one command.
 	writer io.Writer
 	// file is nil unless the output is a regular file. reader is that file opened for reading, or nil if that has failed.
 	file, reader                *os.File
@@ -29,7 +30,7 @@ type feedOutput struct {
 
 // openFeedOutput returns an output whose blocked writes end soon after ctx.
 func openFeedOutput(ctx context.Context, stream io.Writer) *feedOutput {
-	o, writer := &feedOutput{}, stream
+	o, writer := &feedOutput{ctx: ctx}, stream
 	if o.pipeDescriptor, o.isPipe = findPipe(stream); o.isPipe {
 		writer = batchPipeWriter{stream}
 	}
@@ -54,21 +55,38 @@ func (o *feedOutput) writeLines(lines []byte) error {
 	if len(lines) == 0 {
 		return nil
 	}
-	if o.file != nil {
-		defer setLock(int(o.file.Fd()), unix.F_UNLCK) //nolint:errcheck // The lock also ends with the process.
-		if err := o.finishLastLine(o.tryLock()); err != nil {
-			return err
-		}
+	write := func() error {
+		o.hasWritten = true
+		_, err := o.writer.Write(lines)
+		return err
 	}
-	o.hasWritten = true
-	_, err := o.writer.Write(lines)
-	return err
+	if o.isPipe {
+		return runAsOnlyWriter(o.ctx, o.pipeDescriptor, write)
+	} else if o.file == nil {
+		return write()
+	}
+	defer setLock(int(o.file.Fd()), writerLock, unix.F_UNLCK) //nolint:errcheck // The lock also ends with the process.
+	isLocked := o.tryLock()
+	if isLocked {
+		o.removeUnfinishedBatch()
+	}
+	if err := o.finishLastLine(isLocked); err != nil {
+		return err
+	}
+	return runRecordedBatch(o.file, lines, isLocked, write)
+}
+
+// removeUnfinishedBatch removes the lines of a killed run's last batch, which can end inside an atomic write. No cursor has passed them.
+func (o *feedOutput) removeUnfinishedBatch() {
+	if offset, isFound := findUnfinishedBatch(o.reader); isFound && o.file.Truncate(offset) == nil {
+		_, _ = o.file.Seek(0, io.SeekEnd)
+	}
 }
 
 // tryLock waits for another run's write. After one timeout it no longer waits, since the caller may hold the lock.
 func (o *feedOutput) tryLock() bool {
 	const timeout = time.Second
-	for startTime := time.Now(); setLock(int(o.file.Fd()), unix.F_WRLCK) != nil; time.Sleep(time.Millisecond) {
+	for startTime := time.Now(); setLock(int(o.file.Fd()), writerLock, unix.F_WRLCK) != nil; time.Sleep(time.Millisecond) {
 		if o.hasLockTimedOut = o.hasLockTimedOut || time.Since(startTime) > timeout; o.hasLockTimedOut {
 			return false
 		}
@@ -113,7 +131,7 @@ func (o *feedOutput) waitUntilDelivered(ctx context.Context) error {
 	if o.file != nil {
 		return o.file.Sync()
 	} else if o.isPipe {
-		return waitUntilEmpty(ctx, o.pipeDescriptor)
+		return runAsOnlyWriter(ctx, o.pipeDescriptor, func() error { return waitUntilEmpty(ctx, o.pipeDescriptor) })
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"golang.org/x/sys/unix"
 )
 
@@ -53,5 +54,40 @@ func TestFeedOutputWritesUnderItsCallersLocks(t *testing.T) {
 	err = errors.Join(lockErr, output.writeLines([]byte("1\n")), output.writeLines([]byte("2\n")))
 	if actual, _ := os.ReadFile(file.Name()); err != nil || string(actual) != "1\n2\n" {
 		t.Errorf("the file has %q and the error is %v, expected both lines", actual, err)
+	}
+}
+
+// writeCutBatch appends lines as a run that is killed after size bytes of them.
+func writeCutBatch(t *testing.T, file *os.File, lines string, size int) {
+	err := runRecordedBatch(file, []byte(lines), true, func() error {
+		_, err := file.WriteString(lines[:size])
+		return errors.Join(err, unix.EINTR)
+	})
+	if _, attributeErr := unix.Fgetxattr(int(file.Fd()), batchAttribute, nil); errors.Is(attributeErr, unix.ENOTSUP) {
+		t.Skip("the file system has no extended attributes")
+	} else if !errors.Is(err, unix.EINTR) {
+		t.Fatal(err)
+	}
+}
+
+func TestFeedOutputRemovesOnlyTheUnfinishedBatchOfAKilledRun(t *testing.T) {
+	const earlier, first = `{"key":"m/1/a","value":"1","sequence":1}` + "\n", `{"key":"m/2/a","value":"2","sequence":2}` + "\n"
+	const batch, other = first + `{"key":"m/2/b","value":"2","sequence":3}` + "\n", `{"key":"x"}` + "\n"
+	for _, test := range []struct {
+		size                   int
+		appended, expectedRest string
+	}{{0, "", ""}, {10, "", ""}, {len(first), "", ""}, {len(first) + 10, "", ""}, {len(batch), "", batch}, {len(first), other, first + other}, {0, earlier, earlier}} {
+		file, err := os.Create(filepath.Join(t.TempDir(), "changes"))
+		testcheck.RequireNoError(t, err)
+		output := openFeedOutput(t.Context(), file)
+		testcheck.RequireNoError(t, output.writeLines([]byte(earlier)))
+		writeCutBatch(t, file, batch, test.size)
+		_, err = file.WriteString(test.appended)
+		testcheck.RequireNoError(t, err, output.writeLines([]byte(batch)))
+		if actual, _ := os.ReadFile(file.Name()); string(actual) != earlier+test.expectedRest+batch {
+			t.Errorf("%+v: the file has %q", test, actual)
+		}
+		output.close()
+		_ = file.Close()
 	}
 }

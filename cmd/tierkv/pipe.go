@@ -14,7 +14,8 @@ import (
 
 // An empty pipe is an acknowledgement: `feed read` stores its cursor only while its output pipe is empty, and
 // `batch write` leaves a byte in its input pipe until it has applied all lines that it has read.
-// While `feed read` waits for that, it holds a lock on the pipe, which shows that no atomic write continues.
+// While `feed read` waits for that, it holds batchEndLock, which shows that no atomic write continues.
+// Several runs can share a pipe, so each holds writerLock while it writes or waits.
 
 const (
 	// flushDelay is how long collected lines wait for further input.
@@ -23,6 +24,14 @@ const (
 	pipePollInterval = time.Millisecond
 	// atomicPipeWriteSize is PIPE_BUF of Linux: a pipe takes a write of this size entirely or not at all.
 	atomicPipeWriteSize = 4096
+)
+
+// lockOffset selects the byte of a pipe or file whose lock has this meaning.
+type lockOffset int64
+
+const (
+	writerLock lockOffset = iota
+	batchEndLock
 )
 
 var errPipeClosed = errors.New("the reader of the output has ended before it took all changes")
@@ -47,14 +56,33 @@ func pollDescriptor(descriptor int, events int16, timeout time.Duration) int16 {
 }
 
 // setLock does not wait. Unlike flock(2), it does not conflict with a flock(1) around the command.
-func setLock(descriptor int, lockType int16) error {
-	return unix.FcntlFlock(uintptr(descriptor), unix.F_SETLK, &unix.Flock_t{Type: lockType})
+func setLock(descriptor int, offset lockOffset, lockType int16) error {
+	return unix.FcntlFlock(uintptr(descriptor), unix.F_SETLK, &unix.Flock_t{Type: lockType, Start: int64(offset), Len: 1})
+}
+
+// runAsOnlyWriter waits for the other writers of a pipe, for at most outputGracePeriod after ctx has ended.
+// After an error, run may still be writing, so only the end of the process releases the pipe.
+func runAsOnlyWriter(ctx context.Context, descriptor int, run func() error) error {
+	for activeTime := time.Now(); ; time.Sleep(pipePollInterval) {
+		if err := setLock(descriptor, writerLock, unix.F_WRLCK); !errors.Is(err, unix.EAGAIN) && !errors.Is(err, unix.EACCES) {
+			break
+		} else if ctx.Err() == nil {
+			activeTime = time.Now()
+		} else if time.Since(activeTime) > outputGracePeriod {
+			return fmt.Errorf("%w: %w", errBlocked, ctx.Err())
+		}
+	}
+	err := run()
+	if err == nil {
+		_ = setLock(descriptor, writerLock, unix.F_UNLCK)
+	}
+	return err
 }
 
 // waitUntilEmpty waits for the reader of a pipe, for at most outputGracePeriod after ctx has ended.
 func waitUntilEmpty(ctx context.Context, descriptor int) error {
-	_ = setLock(descriptor, unix.F_WRLCK)   // Another writer of the pipe may hold it.
-	defer setLock(descriptor, unix.F_UNLCK) //nolint:errcheck // The lock also ends with the process.
+	_ = setLock(descriptor, batchEndLock, unix.F_WRLCK)
+	defer setLock(descriptor, batchEndLock, unix.F_UNLCK) //nolint:errcheck // The lock also ends with the process.
 	for activeTime, isClosed := time.Now(), false; ; isClosed = pollDescriptor(descriptor, 0, pipePollInterval) != 0 {
 		switch count, err := countUnreadBytes(descriptor); {
 		case err != nil || count == 0:
@@ -101,6 +129,8 @@ type flushingReader struct {
 	flushTime time.Time
 	// hasPeeked is set while the last byte that Read has returned is still in the pipe.
 	hasPeeked bool
+	// isInsideLine is set unless that byte is a newline.
+	isInsideLine bool
 }
 
 func newFlushingReader(ctx context.Context, input io.Reader, flush flushFunc) *flushingReader {
@@ -124,6 +154,9 @@ func (r *flushingReader) Read(output []byte) (count int, err error) {
 	} else {
 		count, err = r.reader.Read(output)
 	}
+	if count > 0 {
+		r.isInsideLine = output[count-1] != '\n'
+	}
 	if r.flushTime.IsZero() {
 		r.flushTime = time.Now().Add(flushDelay)
 	}
@@ -138,7 +171,10 @@ func (r *flushingReader) flushWhileIdle() error {
 		if r.waitForInput() {
 			return nil
 		}
-		hasKeptLines, err := r.flush(isBatchEnd)
+		hasKeptLines, err := r.flush(isBatchEnd && !r.isInsideLine)
+		if err == nil && hasKeptLines && isBatchEnd && r.isInsideLine {
+			return newUsageError("a writer of the input has ended inside a line, which may belong to the last atomic write")
+		}
 		if r.flushTime = (time.Time{}); err != nil || !hasKeptLines || !r.isPipe || pollDescriptor(r.descriptor, 0, flushDelay) != 0 {
 			return err
 		} else if r.ctx.Err() != nil {

@@ -19,8 +19,8 @@ func peekByte(descriptor int, output []byte) (int, error) {
 	return unix.Read(scratch[0], output[:1])
 }
 
-// isLocked reports whether another descriptor holds a write lock.
+// isLocked reports whether another descriptor holds batchEndLock.
 func isLocked(descriptor int) bool {
-	lock := unix.Flock_t{Type: unix.F_RDLCK}
+	lock := unix.Flock_t{Type: unix.F_RDLCK, Start: int64(batchEndLock), Len: 1}
 	return unix.FcntlFlock(uintptr(descriptor), unix.F_OFD_GETLK, &lock) == nil && lock.Type != unix.F_UNLCK
 }

@@ -110,3 +110,19 @@ func TestOnlyWaitingFeedReadEndsAtomicWrite(t *testing.T) {
 		t.Error("the pipe was emptied before the last atomic write ended")
 	}
 }
+
+func TestWaitingFeedReadEndsNoAtomicWriteOfAKilledOne(t *testing.T) {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer writer.Close()
+	go func() {
+		defer reader.Close()
+		_, _ = io.Copy(io.Discard, newFlushingReader(t.Context(), reader, func(isBatchEnd bool) (bool, error) { return !isBatchEnd, nil }))
+	}()
+	const truncatedLines = `{"key":"m/1/a","value":"1","sequence":1}` + "\n" + `{"key":"m/1`
+	if err := deliverLines(t, openFeedOutput(t.Context(), writer), truncatedLines); !errors.Is(err, errPipeClosed) {
+		t.Errorf("the wait behind a truncated line gave %v, expected %v", err, errPipeClosed)
+	}
+}
