@@ -94,8 +94,8 @@ The snapshots differ, so the last column is no exact comparison. The second run 
 **Cost.** A snapshot holds up to five objects in memory instead of 8 MiB, and an upload or digest up to 256 MiB of overflow tables. An object stays until its last table is released.
 The last page is now padded, since a reference does not give the size of its object.
 
-**Not solved.** One object of 0.4 MB still took 24 s: nothing gives a request that a range waits for precedence over other nodes' requests. A node stores two snapshots at a time,
-each in its own objects, so the stall should grow with the number of ranges that need one. That was not measured.
+**Not solved.** One object of 0.4 MB still took 24 s: nothing gives a request that a range waits for precedence over other nodes' requests. A node stored two snapshots at a time,
+each in its own objects, so the stall grew with the number of ranges that need one. [It now stores six small ones](bugs/overflow-snapshots-queue.md).
 
 ## Two more stalls
 
@@ -133,7 +133,7 @@ Only an upload frees a full disk, and an upload needs a majority to commit. If t
 | Only uncommitted entries, for 2 s | Its own largest tables that are not uploaded, a tenth of the disk limit or one full object at a time, until the entries fit |
 
 Each object belongs to one node, whose checkpoint refers to it as to a local file. The replica stays complete: it votes, leads, splits and merges, and reads those tables from the bucket.
-It never compacts them, and evicts each as soon as its data is uploaded. A node receives at most two such snapshots at a time, regardless of `snapshot_rate`.
+It never compacts them, and evicts each as soon as its data is uploaded. A node receives at most two such snapshots at a time, or six small ones, regardless of `snapshot_rate`.
 
 A throttled bucket delays each request by seconds, whatever its size. An object therefore takes tables until it has 32 MiB, and transfers move whole objects:
 

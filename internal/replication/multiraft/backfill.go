@@ -226,7 +226,7 @@ func (s *hostedReplica) receiveBackfill(offer *raftSnapshotOffer) error {
 		return s.finishBackfill(offer.Backfill, offer, nil)
 	}
 	defer m.disk.ReleaseSpace(byteCount)
-	writer, err := m.engine.NewFileWriter()
+	writer, err := s.newResumingWriter(offer)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
@@ -56,6 +57,8 @@ type hostedReplica struct {
 	usage  tierUsage
 	// blockedWindow is that of the last eviction by disk pressure, if the guard has blocked it.
 	blockedWindow *retentionWindow
+
+	partialSnapshot atomic.Pointer[partialSnapshot]
 
 	// route is what the directory and the peer set were last told.
 	route             kv.Route

@@ -157,7 +157,7 @@ func newManager(options Options) *Manager {
 		openTime: scheduler.Now(), slowCalls: slowlog.NewRecorder(options.Logger),
 		flushSignal: scheduler.NewSignal(), evictionSignal: scheduler.NewSignal(),
 		chunkPermits:   sched.NewSemaphore(scheduler, maxChunkFetchCount),
-		overflowSignal: scheduler.NewSignal(), overflowPermits: sched.NewSemaphore(scheduler, maxOverflowSnapshotCount),
+		overflowSignal: scheduler.NewSignal(), overflowPermits: sched.NewSemaphore(scheduler, overflowPermitCount),
 		floors:            floorKeeper{mutex: sched.NewMutex(scheduler), signal: scheduler.NewSignal(), inherited: map[keyspace.RangeID]consensus.VoteLowerBound{}},
 		detached:          detachedCopies{mutex: sched.NewMutex(scheduler), byKey: map[string]*detachedCopy{}},
 		rangeIDs:          rangeIDPool{mutex: sched.NewMutex(scheduler)},

@@ -16,8 +16,12 @@ import (
 // Only an upload frees a full disk, and an upload needs a majority to commit. A full voter that this majority needs therefore keeps hot tables
 // in the bucket instead: those of a snapshot that does not fit, or its own until the leader's entries fit. It stays a complete replica (I2, I6).
 
-// maxOverflowSnapshotCount bounds the tables in memory, and the senders' permits that an outage of the bucket can occupy.
-const maxOverflowSnapshotCount = 2
+// A snapshot into the bucket takes permits, which bound the tables in memory and the senders' permits that an outage can occupy.
+// One of a single object mostly waits for its requests, so it takes one permit while the bucket works.
+const (
+	overflowPermitCount      = 6
+	largeOverflowPermitCount = 3
+)
 
 // overflowMovePercent is the share of the disk limit that one move frees. It covers a leader's entries in flight.
 const overflowMovePercent = 10
@@ -25,10 +29,14 @@ const overflowMovePercent = 10
 // receiveIntoOverflow installs the tables of hot without storing them on the disk.
 func (s *hostedReplica) receiveIntoOverflow(offer *raftSnapshotOffer, hot replicarecord.Hot) error {
 	m := s.worker.manager
-	if !m.overflowPermits.TryAcquire(1) {
+	permitCount := int64(largeOverflowPermitCount)
+	if sumTableSizes(hot.References) <= m.Overflow.GetTargetFileSize() && m.IsBucketHealthy != nil && m.IsBucketHealthy() {
+		permitCount = 1
+	}
+	if !m.overflowPermits.TryAcquire(permitCount) {
 		return errors.New("the node has no disk space, and is storing other snapshots in the bucket")
 	}
-	defer m.overflowPermits.Release(1)
+	defer m.overflowPermits.Release(permitCount)
 	// No further offer renews the refusal while this one waits for the bucket, and the leader must keep refusing writes that it cannot commit.
 	finished := m.Scheduler.NewSignal()
 	defer finished.Notify()

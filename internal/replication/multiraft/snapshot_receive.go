@@ -121,6 +121,10 @@ func (s *hostedReplica) receiveSnapshot(offer *raftSnapshotOffer) error {
 		}
 	}
 	hot, err := m.reserveSnapshot(offer, localBytes)
+	if err != nil {
+		// The reservation counts these tables a second time.
+		s.takePartialSnapshot().releaseTables()
+	}
 	if err != nil && offer.IsRequired {
 		return s.receiveIntoOverflow(offer, hot)
 	} else if err != nil {
@@ -152,7 +156,7 @@ func (s *hostedReplica) importToDisk(offer *raftSnapshotOffer, hot replicarecord
 	if len(hot.References) == 0 {
 		return s.commitSnapshot(offer, hot)
 	}
-	writer, err := m.engine.NewFileWriter()
+	writer, err := s.newResumingWriter(offer)
 	if err != nil {
 		return err
 	}

@@ -49,6 +49,11 @@ func (t *snapshotStream) Read(buffer []byte) (int, error) {
 	return length, t.err
 }
 
+// skipBytes advances the stream without fetching.
+func (t *snapshotStream) skipBytes(byteCount int64) {
+	t.chunk, t.offset = t.chunk[min(byteCount, int64(len(t.chunk))):], t.offset+byteCount
+}
+
 // fetchInTurn fetches a chunk under one of the node's permits, and sets the size of the next.
 func (t *snapshotStream) fetchInTurn() ([]byte, error) {
 	m, offer := t.hostedReplica.worker.manager, t.offer

@@ -128,3 +128,30 @@ func TestLeaderSendsOverflowTablesFromThrottledBucket(t *testing.T) {
 		c.requireThrottledRecovery(t)
 	})
 }
+
+func TestSmallSnapshotsOfManyRangesShareSlowBucket(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
+	const rangeCount, latency = 24, 3 * time.Second
+	runWithRaftTuning(t, 8*followerDiskBytes, multiraft.Tuning{LogBudget: 1}, func(c outageCluster) {
+		var keys []string
+		for index := range rangeCount {
+			keys = append(keys, fmt.Sprint("r", 10+index))
+			c.SplitAt(keyspace.Key(keys[index]))
+		}
+		c.Sleep(30 * time.Second)
+		for _, key := range keys {
+			putRandomValues(c.Cluster, key+"/", followerDiskBytes/10)
+		}
+		c.Sleep(5 * time.Second)
+		c.KillNode(c.third)
+		*c.isUploadRefused = true
+		c.Bucket.SetFaults(objstore.Faults{LatencyP50: latency})
+		startTime := c.Now()
+		c.WaitUntil("the follower has all snapshots", func() bool { return c.GetStatus().OutOfSpaceCount == 0 })
+		// Two snapshots at a time take over twice the latency for each.
+		duration, objectCount := c.Now().Sub(startTime), c.countOverflowObjects()
+		if objectCount < rangeCount/2 || duration > time.Duration(objectCount)*latency*3/2 {
+			t.Errorf("%d snapshots took %v at a latency of %v", objectCount, duration, latency)
+		}
+	})
+}
