@@ -34,7 +34,11 @@ On a quiet machine, one run each of `1499e0fa` had no wrong answer. The target o
 | 24 nodes on eight CPUs, 48,000 ranges, 30,000 puts/s | 11.5 s, and 4.3 s after a crash; the bug's report had 36 and 7.4 s | 6 | The ratio of 2.7 fails the limit of 2.5 in `power_loss_recovery.py`. The run was not profiled. |
 | Six nodes of two cores, real disks, 18,000 ranges, 525,000 puts/s (60% of their peak) | 4.6 s | 0 | Started after 2.3 to 2.5 s, and confirmed after 2.9 to 3.2. The p99 was 15 ms again after 12 s. Nodes led 2,442 to 3,696 ranges at first, and 2,913 to 3,094 after about 30 s. |
 
-**What stands in the way.** Each node still visits all its replicas once for each peer that asks, and decodes three entries for each range of the cluster. A waiting replica also costs a tick every 100 ms. Both are mostly cache misses.
+**A shared pass.** Requests now share one pass over the replicas and its encoding, through the `sched.SharedCall` that the survey uses too. The pass begins after each of its requests has arrived, and each answer still waits for its own sync, so the evidence is that of a request that was served a little later.
+With 24 nodes on three CPUs and 18,000 ranges, making answers fell from 2.2 to 0.6 of the first 31 CPU seconds. The stall fell from 12.9 to 9.7 s, but that after the crash also did, from 9.6 to 7.1 s: one run each, on a busy machine.
+`power_loss_recovery.py` then passed once, with 9.9 s against 5.4 s and 2 failed puts, on CPUs that other processes used too. Decoding was under 1 s of those profiles, so omitting unshared ranges would gain little.
+
+**What stands in the way.** Each node still decodes three entries for each range of the cluster. A waiting replica also costs a tick every 100 ms. Both are mostly cache misses.
 
 ## The changes, and why each keeps the evidence
 

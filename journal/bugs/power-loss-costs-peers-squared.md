@@ -13,4 +13,4 @@ The evidence that a floor or a confirmation needs is the same; [power-loss-recov
 
 **Tests.** `TestAnswerSetEqualsFullComputation` and `TestWorkPerRangeIsIndependentOfPeerCount` in internal/replication/votebound; `TestPowerLossAddsFewBytesToRestart` and `TestAnswersOfManyPeersShareSaves` in internal/server/node.
 
-**Still open.** That case now stalls for 11.5 s against 4.3 s, which misses the target of 10 s. Each node still decodes the replicas of the whole cluster, as `TestKnownIssueEvidenceGrowsWithCluster` shows. Merely omitting the unshared ones is unsafe.
+**Still open.** Since requests share a pass over the replicas, that case stalled for 9.9 s against 5.4 s in one run on a busy machine, after 11.5 s against 4.3 s before. Each node still decodes the replicas of the whole cluster, as `TestKnownIssueEvidenceGrowsWithCluster` shows. Merely omitting the unshared ones is unsafe.

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
@@ -78,46 +77,26 @@ func (i *membershipIndex) getMembership(nodeID keyspace.NodeID) Membership {
 
 // MembershipSurveyor serves SurveyMembership.
 type MembershipSurveyor struct {
-	runSurvey func() (*Status, error)
-	// startedCount counts the surveys that have begun, and callCount the calls in progress.
-	startedCount, callCount atomic.Int64
-
-	// mutex is held during a survey, and guards the result of the last one.
-	mutex          *sched.Mutex
-	completedCount int64
-	index          *membershipIndex
-	err            error
+	survey *sched.SharedCall[*membershipIndex]
 }
 
 // NewMembershipSurveyor returns a surveyor whose surveys each take at most timeout.
 func NewMembershipSurveyor(r *router.Router, timeout time.Duration) *MembershipSurveyor {
-	return &MembershipSurveyor{
-		runSurvey: func() (*Status, error) { return GetStatus(r, r.GetScheduler().Now().Add(timeout)) },
-		mutex:     sched.NewMutex(r.GetScheduler()),
-	}
+	scheduler := r.GetScheduler()
+	return &MembershipSurveyor{sched.NewSharedCall(scheduler, func() (*membershipIndex, error) {
+		status, err := GetStatus(r, scheduler.Now().Add(timeout))
+		if err != nil {
+			return nil, err
+		}
+		return newMembershipIndex(status), nil
+	})}
 }
 
 // SurveyMembership waits for the survey in progress, if any, and then for one that it shares with concurrent calls.
 func (s *MembershipSurveyor) SurveyMembership(nodeID keyspace.NodeID) (Membership, error) {
-	s.callCount.Add(1)
-	earlierCount := s.startedCount.Load()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.completedCount <= earlierCount {
-		s.startedCount.Add(1)
-		var status *Status
-		if status, s.err = s.runSurvey(); s.err == nil {
-			s.index = newMembershipIndex(status)
-		}
-		s.completedCount++
-	}
-	index := s.index
-	if s.callCount.Add(-1) == 0 {
-		// A later call cannot use it.
-		s.index = nil
-	}
-	if s.err != nil {
-		return Membership{}, s.err
+	index, err := s.survey.GetResult()
+	if err != nil {
+		return Membership{}, err
 	}
 	return index.getMembership(nodeID), nil
 }

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
@@ -25,31 +26,46 @@ type readyAnswer struct {
 	isRequired, mayRevealReplicas bool
 }
 
+// evidenceScan is the result of one pass over the replicas. It answers all requests that had arrived when it began.
+type evidenceScan struct {
+	answer            votebound.PeerEvidence
+	getPacked         func() votebound.PeerEvidence
+	areMembersCurrent bool
+}
+
 func (m *Manager) getEvidence(request votebound.Request) (votebound.PeerEvidence, error) {
-	answer := votebound.PeerEvidence{NodeID: m.NodeID, Replicas: map[keyspace.RangeID]votebound.ReplicaEvidence{}}
+	var scan evidenceScan
 	// A node that has just started is still applying its logs.
 	m.waitUntil(stepTimeout/2, func() bool {
-		areMembersCurrent := true
-		m.visitReplicas(func(s *hostedReplica) {
-			evidence := votebound.ReplicaEvidence{Floor: s.replica.GetFloorForPeers()}
-			if state := s.replica.GetState(); state != nil {
-				evidence.ConfigVersion, evidence.Members = state.Descriptor.ConfigVersion, state.Descriptor.Replicas
-				evidence.PendingJointVersion, evidence.MaxDemotedID = s.replica.GetPendingJointVersion(), state.MaxDemotedID
-				if !s.replica.HasUnappliedMembers() {
-					evidence.LastVote = new(s.replica.GetLastVote())
-				}
-				evidence.IsComplete = (s.replica.IsConfirmed() || m.peers.IsConfirmed(nil)) && !s.replica.IsBelowFloor()
-			}
-			answer.Replicas[s.rangeID], areMembersCurrent = evidence, areMembersCurrent && !s.replica.HasUnappliedMembers()
-		})
-		return areMembersCurrent
+		scan, _ = m.floors.scans.GetResult()
+		return scan.areMembersCurrent
 	})
-	answer.Tombstones = m.CopyTombstones()
+	answer := scan.answer
 	if request.AcceptsPacked {
-		answer = votebound.PackEvidence(answer)
+		answer = scan.getPacked()
 	}
 	// No candidate could reach a floor whose entries a crash of this node had erased.
 	return answer, m.log.WaitSynced(m.log.GetLastSequence())
+}
+
+// scanEvidence never fails.
+func (m *Manager) scanEvidence() (evidenceScan, error) {
+	answer, areMembersCurrent := votebound.PeerEvidence{NodeID: m.NodeID, Replicas: map[keyspace.RangeID]votebound.ReplicaEvidence{}}, true
+	m.visitReplicas(func(s *hostedReplica) {
+		evidence := votebound.ReplicaEvidence{Floor: s.replica.GetFloorForPeers()}
+		if state := s.replica.GetState(); state != nil {
+			evidence.ConfigVersion, evidence.Members = state.Descriptor.ConfigVersion, state.Descriptor.Replicas
+			evidence.PendingJointVersion, evidence.MaxDemotedID = s.replica.GetPendingJointVersion(), state.MaxDemotedID
+			if !s.replica.HasUnappliedMembers() {
+				evidence.LastVote = new(s.replica.GetLastVote())
+			}
+			evidence.IsComplete = (s.replica.IsConfirmed() || m.peers.IsConfirmed(nil)) && !s.replica.IsBelowFloor()
+		}
+		answer.Replicas[s.rangeID], areMembersCurrent = evidence, areMembersCurrent && !s.replica.HasUnappliedMembers()
+	})
+	answer.Tombstones = m.CopyTombstones()
+	getPacked := sync.OnceValue(func() votebound.PeerEvidence { return votebound.PackEvidence(answer) })
+	return evidenceScan{answer: answer, getPacked: getPacked, areMembersCurrent: areMembersCurrent}, nil
 }
 
 // adoptFloors implements peer.Options.AdoptFloors. An answer that is not required can still lower a floor, or reveal an erased replica.

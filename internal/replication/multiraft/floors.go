@@ -31,6 +31,8 @@ type rangeFloor struct {
 // floorKeeper coordinates the changes of the workers' floors.
 type floorKeeper struct {
 	signal sched.Signal
+	// scans supplies the answers to other nodes.
+	scans *sched.SharedCall[evidenceScan]
 	// isWaiting is set while a floor may be what keeps a range without a leader.
 	isWaiting atomic.Bool
 	// isAskingAgain is set during a repeated call for a candidate's evidence.

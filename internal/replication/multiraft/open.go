@@ -168,6 +168,7 @@ func newManager(options Options) *Manager {
 			FrequentWriteCount: tuning.FrequentWriteCount, InspectView: tuning.InspectView, ActiveVersion: options.ActiveVersion,
 		},
 	}
+	m.floors.scans = sched.NewSharedCall(scheduler, m.scanEvidence)
 	m.exports.fileMutex, m.exports.comparisonMutex = sched.NewMutex(m.Scheduler), sched.NewMutex(m.Scheduler)
 	m.replicaOptions.GetKeyGroups = func() keygroup.Rules { return m.System.GetSystemState().KeyGroups }
 	m.replicaOptions.VersionBudget = &versioncache.Budget{LimitBytes: m.getWriteMemoryLimit() / 6}
