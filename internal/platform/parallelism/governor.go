@@ -39,6 +39,7 @@ var (
 	defaultCount atomic.Int64
 	isReduced    atomic.Bool
 	inputWeight  atomic.Int64
+	readCount    atomic.Int64
 	hasBurst     = make(chan struct{}, 1)
 )
 
@@ -51,6 +52,7 @@ func GetCoreCount() int {
 
 // ObserveInput reports one read from a socket, so that a burst need not wait for the next sample.
 func ObserveInput(byteCount int) {
+	readCount.Add(1)
 	if inputWeight.Add(int64(byteCount+readWeight)) > maxReducedInput && isReduced.Load() {
 		select {
 		case hasBurst <- struct{}{}:
@@ -73,6 +75,7 @@ type sample struct {
 	usage       float64
 	lateness    time.Duration
 	inputWeight int64
+	readCount   int64
 	hasBurst    bool
 }
 
@@ -135,7 +138,7 @@ func RunGovernor(ctx context.Context) {
 		elapsed := now.Sub(startTime)
 		latest.usage, latest.lateness = float64(cpuTime-startCPU)/float64(max(elapsed, 1)), elapsed-duration
 		startTime, startCPU = now, cpuTime
-		latest.inputWeight = inputWeight.Swap(0)
+		latest.inputWeight, latest.readCount = inputWeight.Swap(0), readCount.Swap(0)
 		interval = current.addSample(latest)
 		coreCount := GetCoreCount()
 		switch extraCount := extra.addSample(latest, coreCount); {

@@ -86,7 +86,8 @@ func TestOnlyLastingRequestsNearSaturationGetExtraProcessors(t *testing.T) {
 		{"a moderate load", sample{usage: 2.4, inputWeight: heavyInput}, 100, 0},
 		{"a garbage collection", sample{usage: 4, inputWeight: heavyInput}, 3, 0},
 		{"a background job", sample{usage: 4}, 100, 0},
-		{"a heavy load", sample{usage: 3.3, inputWeight: heavyInput}, 100, 2},
+		{"many connections", sample{usage: 3.5, inputWeight: heavyInput, readCount: heavyInput / (readWeight + 400)}, 100, 0},
+		{"a heavy load", sample{usage: 3.3, inputWeight: heavyInput, readCount: 1000}, 100, 2},
 		{"a short pause", sample{}, 10, 2},
 		{"a long pause", sample{}, retentionSampleCount, 0},
 	} {

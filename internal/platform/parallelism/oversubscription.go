@@ -7,6 +7,9 @@ const (
 	// Background jobs alone need none, and would only compete with requests in the kernel.
 	minBusyShare = 0.72
 	minBusyInput = 1 << 20
+	// minBatchWeight is the least mean weight of a read. Smaller reads come from many connections, whose goroutines keep every
+	// thread runnable. The kernel then preempts the workers for whole time slices.
+	minBatchWeight = readWeight + 1<<10
 	// usageSmoothing is the weight of one sample, so that a single garbage collection changes nothing.
 	usageSmoothing = 0.1
 	// retentionSampleCount makes changes rare, since each one stops the world.
@@ -25,7 +28,7 @@ type oversubscription struct {
 // addSample returns the number of extra processors.
 func (o *oversubscription) addSample(s sample, coreCount int) int {
 	o.meanShare += usageSmoothing * (min(s.usage/float64(coreCount), 1) - o.meanShare)
-	if o.meanShare >= minBusyShare && s.inputWeight >= int64(coreCount)*minBusyInput {
+	if o.meanShare >= minBusyShare && s.inputWeight >= max(int64(coreCount)*minBusyInput, s.readCount*minBatchWeight) {
 		o.remainingCount = retentionSampleCount
 	} else if o.remainingCount = max(o.remainingCount-1, 0); o.remainingCount == 0 {
 		return 0
