@@ -23,7 +23,6 @@ Beside receivers with spare CPU time or far fewer requests, the first step now m
 Only the first two rows are comparable. An earlier pair went the other way: 1.5 s for the second variant, and 4.8 s for the last. In four later runs the node was not overloaded, and the balancers did not differ.
 So the steps by share probably help, and **no gain is proved for the larger first step**. The additional concurrent transfers were removed again (`bf32b50c` has them).
 
-**What remains.** A node that is starved of CPU time still leads all or nothing once it counts as degraded. With half a core at 167,000 puts/s, the balancer took 3,000 leaders to 2,500 at a p99 of 40 to 460 ms; the degradation monitor then took all, and p99 was 30 to 50 ms.
-Following alone needed 39% of that core, so none was the better number. Their return caused a second with 1.4 s, and a relapse. `tierkv bench layout dense --fault slow --downtime 35s` shows such a node's leaders in each second.
+A node that counted as degraded then still [led all or nothing](starved-node-leads-all-or-nothing.md).
 
 **Test.** The cases with 4,096 ranges, "the first round of an overload" and "busy peers without a queue", of `TestTransfersOfOneRound`.

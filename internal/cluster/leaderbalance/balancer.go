@@ -17,6 +17,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/platform/admission"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/replication/degradation"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/peer"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
@@ -96,7 +97,10 @@ func (b *Balancer) runLoop() {
 		startTime := b.Scheduler.Now()
 		b.sleepTicks(measurementTicks)
 		self, peers := b.describeNodes()
-		if receivers := listReceivers(self, peers); isImbalanced && len(receivers) > 0 {
+		if b.peers.GetHealth(b.NodeID).Report.Verdict.State != degradation.StateHealthy {
+			// The monitor transfers all leaderships, and paces their return. A second limit would only delay that.
+			b.setShedShare(0)
+		} else if receivers := listReceivers(self, peers); isImbalanced && len(receivers) > 0 {
 			if int(b.runningCount.Load()) > stepCount/stragglerDivisor {
 				// The imbalance lasts, but the last step has not shown its effect yet.
 				roundIndex--

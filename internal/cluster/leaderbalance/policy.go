@@ -34,6 +34,9 @@ const (
 	// It starts headStartRounds further if the receivers have spare CPU time, or at most spareRateShare of the node's requests.
 	// Equal nodes near saturation wait for that, since they fall behind in turn.
 	headStartRounds, spareRateShare = 3, 0.75
+	// Below overloadDelay, a node keeps minKeptRateShare of its receivers' request rate. The delay that remains then has
+	// another cause than its leaderships, as on a machine that shares its cores, and would drain them all.
+	minKeptRateShare = 1.0 / 3
 	// recoveryStep is the part of its replicas that a node may lead again after each round in which it can accept more.
 	recoveryStep = 0.005
 )
@@ -118,6 +121,10 @@ func planTransfers(self nodeLoad, ranges []rangeLoad, receivers []nodeLoad, roun
 		ownRate += r.rate
 	}
 	referenceRate := max(ownRate, computeMeanRate(receivers))
+	maxMovedRate := stepShare * referenceRate
+	if self.delay.Low < overloadDelay {
+		maxMovedRate = min(maxMovedRate, ownRate-minKeptRateShare*computeMeanRate(receivers))
+	}
 	addedRates := make([]float64, len(receivers))
 	slices.SortStableFunc(ranges, func(a, b rangeLoad) int { return cmp.Compare(b.rate, a.rate) })
 	for _, r := range ranges {
@@ -130,7 +137,7 @@ func planTransfers(self nodeLoad, ranges []rangeLoad, receivers []nodeLoad, roun
 				best = index
 			}
 		}
-		if best >= 0 && movedRate+r.rate <= stepShare*referenceRate && addedRates[best] < stepShare/2*referenceRate {
+		if best >= 0 && movedRate+r.rate <= maxMovedRate && addedRates[best] < stepShare/2*referenceRate {
 			transfers = append(transfers, transfer{start: r.start, receiver: receivers[best].id})
 			movedRate, addedRates[best] = movedRate+r.rate, addedRates[best]+r.rate
 		}

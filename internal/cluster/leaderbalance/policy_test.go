@@ -29,6 +29,8 @@ func TestTransfersOfOneRound(t *testing.T) {
 		"thousands of ranges with a backlog":   {rates: slices.Repeat([]float64{10}, 4096), delay: time.Second, roundIndex: 1, expectedCount: 512},
 		"the first round of an overload":       {rates: slices.Repeat([]float64{10}, 4096), delay: overloadDelay, expectedCount: 128},
 		"the same beside equally loaded peers": {rates: slices.Repeat([]float64{10}, 4096), delay: overloadDelay, peerCPUPercent: 85, peerRate: 40_000},
+		"a third of the peers' requests":       {rates: slices.Repeat([]float64{1000}, 20), peerRate: 58_000},
+		"the same in an overload":              {rates: slices.Repeat([]float64{1000}, 20), peerRate: 58_000, delay: overloadDelay, expectedCount: 4},
 		"busy peers without a queue":           {rates: slices.Repeat([]float64{1000}, 20), delay: overloadDelay, peerCPUPercent: 85, expectedCount: 4},
 	} {
 		self := nodeLoad{id: 1, delay: admission.DelayRange{Low: max(test.delay, 10*time.Millisecond)}}

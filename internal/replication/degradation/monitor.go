@@ -55,7 +55,7 @@ type Sample struct {
 	RequestCount, BucketRequestCount, BucketResponseCount uint64
 }
 
-// Options connects a monitor to its node. Only ProbeBucket and ShedLeaders may block.
+// Options connects a monitor to its node. Only ProbeBucket, ShedLeaders and GetLeaderShare may block.
 type Options struct {
 	Scheduler sched.Scheduler
 	Logger    *slog.Logger
@@ -69,6 +69,8 @@ type Options struct {
 	PublishReport func(Report)
 	// ShedLeaders starts a transfer of each leadership that a fitter node can take, and returns their number.
 	ShedLeaders func() int
+	// GetLeaderShare returns the part of its replicas that the node leads.
+	GetLeaderShare func() float32
 }
 
 type monitor struct {
@@ -76,13 +78,14 @@ type monitor struct {
 	degraded      *prometheus.GaugeVec
 	transferCount prometheus.Counter
 
-	cpu, disk                            window
+	cpu, pauses, disk                    window
 	cpuStalls, diskStalls, networkStalls stallDetector
 	links                                map[keyspace.NodeID]*window
 	bucket                               bucketSensor
 	previous                             Sample
 	cpuShare, requestRate                float64
 	tracker                              tracker
+	limit                                leaderLimit
 	verdict                              Verdict
 	shedTicks, nextShedTick              int
 	remainingStartTicks                  int
@@ -133,10 +136,15 @@ func (m *monitor) advanceStart(isCatchingUp bool) {
 		m.remainingStartTicks = startTicks
 	} else if m.remainingStartTicks > 0 {
 		if m.remainingStartTicks--; m.remainingStartTicks == 0 && m.verdict.State != StateDegraded {
-			m.cpu, m.disk, m.tracker = window{}, window{}, tracker{}
-			clear(m.links)
+			m.tracker = tracker{}
+			m.discardDelays()
 		}
 	}
+}
+
+func (m *monitor) discardDelays() {
+	m.cpu, m.pauses, m.disk = window{}, window{}, window{}
+	clear(m.links)
 }
 
 // sleepUntilTick returns the longest lateness of its timers. A stopped process reads no request, so only timers reveal
@@ -201,6 +209,7 @@ func (m *monitor) recordStalls(sample *Sample, lateness time.Duration) {
 	if slices.Sort(delays); len(delays) >= minPeerCount {
 		linkDelay = delays[(len(delays)-1)/2]
 	}
+	m.pauses.addSample(pause)
 	m.cpuStalls.advanceTick(pause)
 	m.diskStalls.advanceTick(syncLatency)
 	m.networkStalls.advanceTick(linkDelay)
@@ -238,7 +247,16 @@ func (m *monitor) updateVerdict() {
 		SyncLatency: toMilliseconds(max(m.previous.SyncLatency, m.previous.RecentSyncLatency)),
 	}
 	previousCause := m.verdict.GetActiveCause()
-	m.verdict = m.tracker.advanceTick(FindDegradation(report, m.peers), computePeerDelay(m.peers))
+	finding, peerDelay := FindDegradation(report, m.peers), computePeerDelay(m.peers)
+	if m.verdict.State == StateHealthy && finding.isPartial() && m.tracker.acceptsFinding(finding, peerDelay) {
+		m.limit.halveLimit(finding, m.GetLeaderShare())
+	}
+	if previousCause == CauseCPU && m.hasDrainedBacklog() {
+		m.discardDelays()
+	}
+	verdict := m.tracker.advanceTick(finding, peerDelay)
+	m.limit.advanceTick(verdict.State, report.CPU.Typical, peerDelay)
+	m.verdict = m.limit.limitVerdict(verdict)
 	report.Verdict = m.verdict
 	m.PublishReport(report)
 	switch m.verdict.GetActiveCause() {
@@ -250,6 +268,12 @@ func (m *monitor) updateVerdict() {
 		m.Logger.Warn("this node is degraded, and transfers its leaderships", "finding", m.verdict.Finding.String())
 	}
 	m.updateGauges()
+}
+
+// hasDrainedBacklog reports whether the loss of its leaderships has ended the node's wait for a processor. The long window
+// would keep that finding for 10 s, which only the pauses of a process need.
+func (m *monitor) hasDrainedBacklog() bool {
+	return m.cpu.summarizeRecent().High < minCPUDelay && m.pauses.summarizeSamples().High < minCPUDelay && m.cpuStalls.summary.High == 0
 }
 
 func (m *monitor) updateGauges() {

@@ -30,8 +30,9 @@ func runMonitorFixture(t *testing.T, test func(*monitorFixture)) {
 				links[0].Report.RequestRate, links[1].Report.RequestRate = 10_000, 10_000
 				return Sample{Links: links, RequestCount: requestCount, IsCatchingUp: f.isCatchingUp}
 			},
-			PublishReport: func(report Report) { f.verdict = report.Verdict },
-			ShedLeaders:   func() int { return 0 },
+			PublishReport:  func(report Report) { f.verdict = report.Verdict },
+			ShedLeaders:    func() int { return 0 },
+			GetLeaderShare: func() float32 { return usualLeaderShare },
 		})
 		f.Sleep(time.Second)
 		test(f)

@@ -21,21 +21,28 @@ type tracker struct {
 	delayAfterShedding Milliseconds
 }
 
+func (f Finding) isWorseThan(delay Milliseconds) bool {
+	return f.Cause == CauseBucket || f.Delay > delay
+}
+
+// acceptsFinding reports whether advanceTick would accept finding.
+func (t *tracker) acceptsFinding(finding Finding, peerDelay Milliseconds) bool {
+	return finding.isWorseThan(max(peerDelay, t.delayAfterShedding))
+}
+
 // advanceTick takes the results of FindDegradation and computePeerDelay.
 func (t *tracker) advanceTick(finding Finding, peerDelay Milliseconds) Verdict {
-	isWorseThan := func(f Finding, delay Milliseconds) bool { return f.Cause == CauseBucket || f.Delay > delay }
-	if t.holdTicks > 0 && t.healthyTicks < t.holdTicks+rampTicks && !isWorseThan(t.lastFinding, peerDelay) {
+	if t.holdTicks > 0 && t.healthyTicks < t.holdTicks+rampTicks && !t.lastFinding.isWorseThan(peerDelay) {
 		*t = tracker{delayAfterShedding: max(t.delayAfterShedding, toMilliseconds(2*time.Duration(t.lastFinding.Delay)*time.Millisecond))}
 	} else if t.healthyTicks > recurrenceTicks {
 		t.delayAfterShedding = 0
 	}
-	if isWorseThan(finding, max(peerDelay, t.delayAfterShedding)) {
-		switch ticksSinceHold := t.healthyTicks - t.holdTicks; {
-		case t.holdTicks == 0 || ticksSinceHold > recurrenceTicks:
-			t.holdTicks = minHoldTicks
-		case ticksSinceHold > 0:
-			// The next hold outlasts a healthy interval like the one that has just ended.
-			t.holdTicks = min(2*t.healthyTicks, 4*t.holdTicks, maxHoldTicks)
+	if t.acceptsFinding(finding, peerDelay) {
+		if finding.isPartial() {
+			// leaderLimit answers its relapses.
+			t.holdTicks = max(t.holdTicks-t.healthyTicks, minHoldTicks)
+		} else {
+			t.holdTicks = computeHoldTicks(t.holdTicks, t.healthyTicks)
 		}
 		t.lastFinding, t.healthyTicks = finding, 0
 		return Verdict{State: StateDegraded, Finding: finding, WithheldShare: 1}
@@ -48,5 +55,18 @@ func (t *tracker) advanceTick(finding Finding, peerDelay Milliseconds) Verdict {
 		return Verdict{State: StateHeld, Finding: t.lastFinding, WithheldShare: 1}
 	default:
 		return Verdict{Finding: t.lastFinding, WithheldShare: 1 - float32(ticksSinceHold)/float32(rampTicks)}
+	}
+}
+
+// computeHoldTicks returns the hold for a finding that comes healthyTicks after one with holdTicks, which is zero for the first.
+func computeHoldTicks(holdTicks, healthyTicks int) int {
+	switch ticksSinceHold := healthyTicks - holdTicks; {
+	case holdTicks == 0 || ticksSinceHold > recurrenceTicks:
+		return minHoldTicks
+	case ticksSinceHold > 0:
+		// The next hold outlasts a healthy interval like the one that has just ended.
+		return min(2*healthyTicks, 4*holdTicks, maxHoldTicks)
+	default:
+		return holdTicks
 	}
 }

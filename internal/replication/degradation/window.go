@@ -20,14 +20,19 @@ func (w *window) addSample(delay time.Duration) {
 	w.samples[0] = toMilliseconds(delay)
 }
 
+// summarizeRecent covers only the short window.
+func (w *window) summarizeRecent() Delay {
+	sorted := [shortSampleCount]Milliseconds(w.samples[:shortSampleCount])
+	slices.Sort(sorted[:])
+	return Delay{Typical: sorted[shortSampleCount-shortTypicalRank], High: sorted[shortSampleCount-shortHighRank]}
+}
+
 func (w *window) summarizeSamples() Delay {
-	sorted := w.samples
-	slices.Sort(sorted[:shortSampleCount])
-	typical, high := sorted[shortSampleCount-shortTypicalRank], sorted[shortSampleCount-shortHighRank]
+	recent, sorted := w.summarizeRecent(), w.samples
 	slices.Sort(sorted[:])
 	return Delay{
-		Typical: max(typical, sorted[longSampleCount-longTypicalRank]),
-		High:    max(high, sorted[longSampleCount-longHighRank]),
+		Typical: max(recent.Typical, sorted[longSampleCount-longTypicalRank]),
+		High:    max(recent.High, sorted[longSampleCount-longHighRank]),
 	}
 }
 

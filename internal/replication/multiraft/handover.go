@@ -111,6 +111,10 @@ func (m *Manager) ConnectMonitor(options degradation.Options) degradation.Option
 		})
 		return newCount
 	}
+	options.GetLeaderShare = func() float32 {
+		load := m.GetNodeLoad()
+		return float32(load.LeaderCount) / float32(max(load.ReplicaCount, 1))
+	}
 	return options
 }
 
