@@ -21,7 +21,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/peer"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
-	"github.com/curlew-grid/tierkv/internal/routing/router"
 	"github.com/curlew-grid/tierkv/internal/storage/diskbudget"
 )
 
@@ -53,10 +52,14 @@ type Balancer struct {
 	*nodeapi.Services
 	peers         Peers
 	transferCount prometheus.Counter
-	runningCount  atomic.Int32
+	// A step runs until the node leads at most stepLeaderCount ranges, or until stepDeadline.
+	stepLeaderCount int
+	stepDeadline    time.Time
 	// shedShare holds the bits of a float32.
 	shedShare               atomic.Uint32
 	remainingOverloadRounds atomic.Int32
+	// lowDelays has the Low delay of each tick of the last round, the newest first.
+	lowDelays [roundTicks]time.Duration
 }
 
 // Start runs a node's balancer until its scheduler stops.
@@ -85,29 +88,33 @@ func (b *Balancer) loadShedShare() float32 { return math.Float32frombits(b.shedS
 func (b *Balancer) setShedShare(share float32) { b.shedShare.Store(math.Float32bits(max(share, 0))) }
 
 func (b *Balancer) runLoop() {
-	var stepCount, planIndex int
+	var planIndex int
+	var counts map[keyspace.RangeID]uint64
+	var startTime time.Time
 	for roundIndex := 0; ; roundIndex++ {
 		b.sleepTicks(roundTicks - measurementTicks)
 		// Listing thousands of leaders takes milliseconds, so only an imbalance causes it.
 		isImbalanced := len(listReceivers(b.describeNodes())) > 0 && b.Host.GetSystemState().Settings.AutoBalance
-		var counts map[keyspace.RangeID]uint64
-		if isImbalanced && roundIndex >= planIndex {
-			counts = b.countOperations()
+		// An overloaded worker takes requests in batches that can outlast measurementTicks, so its measurement continues.
+		if roundIndex == 0 || b.Admission.Delays.GetRange().High < backlogDelay {
+			counts = nil
 		}
-		startTime := b.Scheduler.Now()
+		if isImbalanced && roundIndex >= planIndex && counts == nil {
+			counts, startTime = b.countOperations(), b.Scheduler.Now()
+		}
 		b.sleepTicks(measurementTicks)
 		self, peers := b.describeNodes()
 		if b.peers.GetHealth(b.NodeID).Report.Verdict.State != degradation.StateHealthy {
 			// The monitor transfers all leaderships, and paces their return. A second limit would only delay that.
 			b.setShedShare(0)
 		} else if receivers := listReceivers(self, peers); isImbalanced && len(receivers) > 0 {
-			if int(b.runningCount.Load()) > stepCount/stragglerDivisor {
+			if b.isStepRunning() {
 				// The imbalance lasts, but the last step has not shown its effect yet.
 				roundIndex--
-			} else if counts != nil {
+			} else if counts != nil && roundIndex >= planIndex {
 				elapsed := max(b.Scheduler.Now().Sub(startTime), admission.DelayTickInterval)
 				transfers := planTransfers(self, b.measureRanges(counts, elapsed), receivers, roundIndex)
-				if stepCount = len(transfers); stepCount == 0 {
+				if len(transfers) == 0 {
 					planIndex = roundIndex + 1 + min(roundIndex, maxSkippedRounds)
 				}
 				b.startTransfers(transfers)
@@ -116,7 +123,11 @@ func (b *Balancer) runLoop() {
 			continue
 		}
 		b.remainingOverloadRounds.Store(max(b.remainingOverloadRounds.Load()-1, 0))
-		if roundIndex, planIndex = -1, 0; b.remainingOverloadRounds.Load() == 0 && canAcceptLeaders(self, peers) {
+		// While a backlog lasts, the next step keeps its size.
+		if roundIndex--; self.delay.High < backlogDelay {
+			roundIndex, planIndex = -1, 0
+		}
+		if b.remainingOverloadRounds.Load() == 0 && canAcceptLeaders(self, peers) {
 			b.setShedShare(b.loadShedShare() - recoveryStep)
 		}
 	}
@@ -126,6 +137,8 @@ func (b *Balancer) sleepTicks(count int) {
 	for range count {
 		sched.SleepUntilTick(b.Scheduler, admission.DelayTickInterval)
 		b.Admission.Delays.AdvanceTick()
+		copy(b.lowDelays[1:], b.lowDelays[:])
+		b.lowDelays[0] = b.Admission.Delays.GetRange().Low
 	}
 }
 
@@ -144,7 +157,11 @@ func (b *Balancer) describeNodes() (self nodeLoad, peers []nodeLoad) {
 			peers = append(peers, newLoad(id, health))
 		}
 	}
-	return newLoad(b.NodeID, b.peers.GetHealth(b.NodeID)), peers
+	if self = newLoad(b.NodeID, b.peers.GetHealth(b.NodeID)); self.delay.IsOverloaded() {
+		// A worker reports a delay only after its batch, so Low drops during a long one.
+		self.delay.Low = max(self.delay.Low, slices.Max(b.lowDelays[:]))
+	}
+	return self, peers
 }
 
 func (b *Balancer) visitLeaders(visit func(*nodeapi.ReplicaStatus)) {
@@ -174,7 +191,7 @@ func (b *Balancer) measureRanges(counts map[keyspace.RangeID]uint64, elapsed tim
 		// A split resets the count.
 		if count, isKnown := counts[descriptor.ID]; isKnown && count <= leader.OperationCount {
 			ranges = append(ranges, rangeLoad{
-				start: descriptor.Span.Start, rate: float64(leader.OperationCount-count) / elapsed.Seconds(),
+				id: descriptor.ID, rate: float64(leader.OperationCount-count) / elapsed.Seconds(),
 				followers: slices.DeleteFunc(descriptor.ListNodes(), isExcluded),
 			})
 		}
@@ -189,16 +206,17 @@ func (b *Balancer) startTransfers(transfers []transfer) {
 	load := b.Host.GetNodeLoad()
 	// The half keeps rounding from admitting one more.
 	b.setShedShare(min(1-(float32(load.LeaderCount-len(transfers))-0.5)/float32(max(load.ReplicaCount, 1)), 1-recoveryStep))
-	b.runningCount.Add(int32(len(transfers)))
+	receivers := make(map[keyspace.RangeID]keyspace.NodeID, len(transfers))
 	for _, t := range transfers {
-		b.Scheduler.Go(func() {
-			defer b.runningCount.Add(-1)
-			request, deadline := nodeapi.TransferRequest{NodeID: t.receiver, IsOptional: true}, b.Scheduler.Now().Add(transferTimeout)
-			if _, err := router.CallRange(b.Router, nodeapi.TransferLeadership, t.start, request, deadline); err != nil {
-				b.Logger.Debug("cannot transfer a leadership to a less busy node", "receiver", t.receiver, "error", err)
-			} else {
-				b.transferCount.Inc()
-			}
-		})
+		receivers[t.rangeID] = t.receiver
 	}
+	// A call for each range would wait in the worker's queue, and then poll under its mutex.
+	startedCount := b.Host.StartOptionalTransfers(receivers)
+	b.transferCount.Add(float64(startedCount))
+	b.stepLeaderCount, b.stepDeadline = load.LeaderCount-startedCount+startedCount/stragglerDivisor, b.Scheduler.Now().Add(transferTimeout)
+}
+
+func (b *Balancer) isStepRunning() bool {
+	remainingTime := b.stepDeadline.Sub(b.Scheduler.Now())
+	return remainingTime > 0 && remainingTime <= transferTimeout && b.Host.GetNodeLoad().LeaderCount > b.stepLeaderCount
 }

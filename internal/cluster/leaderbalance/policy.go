@@ -34,6 +34,8 @@ const (
 	// It starts headStartRounds further if the receivers have spare CPU time, or at most spareRateShare of the node's requests.
 	// Equal nodes near saturation wait for that, since they fall behind in turn.
 	headStartRounds, spareRateShare = 3, 0.75
+	// Beside such receivers, the steps of a node with a backlog grow to half of its ranges.
+	maxBacklogDoublingCount = 7
 	// Below overloadDelay, a node keeps minKeptRateShare of its receivers' request rate. The delay that remains then has
 	// another cause than its leaderships, as on a machine that shares its cores, and would drain them all.
 	minKeptRateShare = 1.0 / 3
@@ -51,14 +53,14 @@ type nodeLoad struct {
 
 // rangeLoad describes a range that this node leads.
 type rangeLoad struct {
-	start keyspace.Key
-	rate  float64
+	id   keyspace.RangeID
+	rate float64
 	// followers are the other voters that are caught up.
 	followers []keyspace.NodeID
 }
 
 type transfer struct {
-	start    keyspace.Key
+	rangeID  keyspace.RangeID
 	receiver keyspace.NodeID
 }
 
@@ -111,18 +113,23 @@ func planTransfers(self nodeLoad, ranges []rangeLoad, receivers []nodeLoad, roun
 		isBusy := func(receiver nodeLoad) bool {
 			return receiver.cpuPercent >= maxReceiverCPUPercent && receiver.rate > spareRateShare*self.rate
 		}
+		doublingCount := maxDoublingCount + 1
 		if !slices.ContainsFunc(receivers, isBusy) {
-			roundIndex += headStartRounds
+			if roundIndex += headStartRounds; stepShare == backlogStepShare {
+				doublingCount = maxBacklogDoublingCount
+			}
 		}
-		maxCount = max(maxCount, len(ranges)<<min(roundIndex, maxDoublingCount+1)/overloadCountDivisor)
+		maxCount = max(maxCount, len(ranges)<<min(roundIndex, doublingCount)/overloadCountDivisor)
 	}
 	var ownRate, movedRate float64
 	for _, r := range ranges {
 		ownRate += r.rate
 	}
 	referenceRate := max(ownRate, computeMeanRate(receivers))
-	maxMovedRate := stepShare * referenceRate
+	// An overloaded node may serve far fewer requests than it is offered.
+	minMovedRate, maxMovedRate := minStepShare*ownRate, stepShare*referenceRate
 	if self.delay.Low < overloadDelay {
+		minMovedRate = minStepShare * referenceRate
 		maxMovedRate = min(maxMovedRate, ownRate-minKeptRateShare*computeMeanRate(receivers))
 	}
 	addedRates := make([]float64, len(receivers))
@@ -138,11 +145,11 @@ func planTransfers(self nodeLoad, ranges []rangeLoad, receivers []nodeLoad, roun
 			}
 		}
 		if best >= 0 && movedRate+r.rate <= maxMovedRate && addedRates[best] < stepShare/2*referenceRate {
-			transfers = append(transfers, transfer{start: r.start, receiver: receivers[best].id})
+			transfers = append(transfers, transfer{rangeID: r.id, receiver: receivers[best].id})
 			movedRate, addedRates[best] = movedRate+r.rate, addedRates[best]+r.rate
 		}
 	}
-	if movedRate < minStepShare*referenceRate {
+	if movedRate < minMovedRate {
 		return nil
 	}
 	return transfers

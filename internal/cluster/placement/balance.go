@@ -45,9 +45,13 @@ const (
 
 // markLastingOverloads selects the donors of moves for load. After a restart or at the start of a burst, ranges report their new
 // loads at different times, and copying replicas for that apparent imbalance would only add to the load.
+// So would copies beside the catch-up of a returned node, whose leaderships the others still carry.
 func (p *Planner) markLastingOverloads(m *model) {
 	previous := p.overloadSince
 	p.overloadSince = map[keyspace.NodeID]time.Time{}
+	if slices.ContainsFunc(m.nodes, func(n *nodeModel) bool { return n.IsLive && n.hasReturned && n.isCatchingUp() }) {
+		return
+	}
 	for _, n := range m.nodes {
 		if n.getUtilization(dimensionLoad) > m.scales[dimensionLoad].limit {
 			p.overloadSince[n.ID] = cmp.Or(previous[n.ID], m.Now)
@@ -133,7 +137,8 @@ func (m *model) listReceivers(donor *nodeModel, d dimension) nodeSet {
 	ceiling := donor.getUtilization(d) - m.scales[d].margin
 	var overall, inZone nodeSet
 	for _, n := range m.nodes {
-		if n.getUtilization(d) >= min(ceiling, max(m.scales[d].mean, n.zone.meanUtilization[d])) || !m.canReceiveCopy(n) {
+		if n.getUtilization(d) >= min(ceiling, max(m.scales[d].mean, n.zone.meanUtilization[d])) || !m.canReceiveCopy(n) ||
+			d == dimensionLoad && n.isSlow() {
 			continue
 		}
 		if overall = overall.keepLeastUtilized(n, d); n.zone == donor.zone {
@@ -198,7 +203,7 @@ func (m *model) selectRange(donor *nodeModel, candidate moveCandidate, d dimensi
 	added := candidate.target.subtractSet(candidate.source.members)
 	isMovable := func(r *rangeModel) bool {
 		return r.copyset == candidate.source && m.canRebalance(r) && !slices.ContainsFunc(added, func(n *nodeModel) bool {
-			return m.causesOverload(dimensionLoad, r, donor, n) || m.causesOverload(dimensionDisk, r, donor, n)
+			return d == dimensionLoad && n.isSlow() || m.causesOverload(dimensionLoad, r, donor, n) || m.causesOverload(dimensionDisk, r, donor, n)
 		})
 	}
 	if d == dimensionReplicas {

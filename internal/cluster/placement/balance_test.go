@@ -339,3 +339,39 @@ func TestBriefOverloadMovesNothingAndLastingOneKeepsPeersBounded(t *testing.T) {
 		t.Fatalf("%d moves give a node %d peers, expected some moves and at most %d peers", len(moves), peerCount, maxPeerCount)
 	}
 }
+
+func TestNoReplicaMovesForLoadToSlowNodesOrBesideACatchUp(t *testing.T) {
+	for name, test := range map[string]struct {
+		prepare  func(c *testCluster, n *Node)
+		hasMoves bool
+	}{
+		"healthy":    {func(*testCluster, *Node) {}, true},
+		"overloaded": {func(_ *testCluster, n *Node) { n.IsOverloaded = true }, false},
+		"degraded":   {func(_ *testCluster, n *Node) { n.WithheldShare = 0.5 }, false},
+		"busy":       {func(_ *testCluster, n *Node) { n.ShedShare = 0.8 }, false},
+		"catching up": {func(c *testCluster, n *Node) {
+			for i := range c.Ranges {
+				if r := &c.Ranges[i]; n.ID == 9 && r.Leader != n.ID && slices.Contains(r.Descriptor.ListNodes(), n.ID) {
+					r.Stats.LaggingNodes, n.LivenessChangedAt = []keyspace.NodeID{n.ID}, c.Now
+				}
+			}
+		}, false},
+	} {
+		c := newTestCluster(t, 9, 3, 180, 3)
+		c.runUntilSettled()
+		for i := 1; i < len(c.Ranges); i++ {
+			if slices.Contains(c.Ranges[i].Descriptor.ListNodes(), 1) {
+				c.Ranges[i].Stats.Load = 1000
+			}
+		}
+		for i := range c.Nodes {
+			test.prepare(c, &c.Nodes[i])
+		}
+		c.runPlan()
+		c.advanceTime(overloadDelayFactor * c.Settings.SplitDelay)
+		hasMoves := slices.ContainsFunc(c.runPlan(), func(o Operation) bool { return o.Kind == OperationMove && o.Reason == ReasonLoad })
+		if hasMoves != test.hasMoves {
+			t.Errorf("%s: moves for load are %v, expected %v", name, hasMoves, test.hasMoves)
+		}
+	}
+}

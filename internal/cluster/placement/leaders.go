@@ -27,10 +27,17 @@ func (n *nodeModel) isRecovering() bool {
 	return n.IsOverloaded || n.IsReportOutdated
 }
 
+// isSlow reports whether the node cannot carry even its present load.
+func (n *nodeModel) isSlow() bool { return n.IsOverloaded || n.WithheldShare > 0 || n.ShedShare > 0 }
+
+func (n *nodeModel) isCatchingUp() bool {
+	return float64(n.laggingCount) > max(1, catchUpFraction*n.usage[dimensionReplicas])
+}
+
 // mustCatchUpFirst reports whether the node lags in too many ranges to take one from leader. A catch-up disturbs the
 // ranges that its receiver leads, so a returned node takes current ones only to relieve an overload (journal/zone-return.md).
 func (n *nodeModel) mustCatchUpFirst(leader *nodeModel) bool {
-	return float64(n.laggingCount) > max(1, catchUpFraction*n.usage[dimensionReplicas]) && (!n.hasReturned || !leader.IsOverloaded)
+	return n.isCatchingUp() && (!n.hasReturned || !leader.IsOverloaded)
 }
 
 // hasWorseDiskThan reports whether the node's disk was impaired a moment ago, unless it only filled together with that of leader.

@@ -104,3 +104,21 @@ func TestBurstsOfStarvationLeaveNoLongHold(t *testing.T) {
 		}
 	})
 }
+
+func TestDegradedNodeSparesAnOverloadedPeer(t *testing.T) {
+	runStarvedCluster(t, func(c *starvedCluster) {
+		c.SetSetting("auto_balance", "false")
+		overloaded := c.Nodes[2]
+		initialCount := getLoad(overloaded).LeaderCount
+		c.Go(func() {
+			for ; ; c.Sleep(50 * time.Millisecond) {
+				overloaded.GetAdmission().Delays.ObserveRefusal()
+			}
+		})
+		c.getDelay = func(int) time.Duration { return 200 * time.Millisecond }
+		if c.Sleep(3 * time.Second); c.countLeaders() != 0 || getLoad(overloaded).LeaderCount != initialCount {
+			t.Errorf("the degraded and the overloaded node lead %d and %d ranges, expected 0 and %d",
+				c.countLeaders(), getLoad(overloaded).LeaderCount, initialCount)
+		}
+	})
+}

@@ -20,8 +20,6 @@ const minQueueingDelay degradation.Milliseconds = 500
 // deferredAppends spreads a worker's appends to members that are behind over time, so that the node sends them within snapshot_rate.
 type deferredAppends struct {
 	limiter admission.RateLimiter
-	// receiverDelay is the High queue delay of the node that got the last append.
-	receiverDelay time.Duration
 	// waiting holds the replicas with a deferred append, oldest first.
 	waiting []*hostedReplica
 	// hasWaiting tells the other workers that waiting is not empty.
@@ -66,20 +64,19 @@ func (s *hostedReplica) AdmitBacklog(to keyspace.NodeID, byteCount int64, canWai
 		}
 		return false
 	}
-	w.backlog.receiverDelay = m.getNodeHealth(to).QueueDelay.High
-	w.backlog.limiter.AddCost(w.now, w.getBacklogDuration(byteCount, m.getSenderSlowdown()))
+	w.backlog.limiter.AddCost(w.now, w.getBacklogDuration(byteCount))
 	return true
 }
 
-// getBacklogDuration returns the time over which the worker spreads byteCount bytes of backlog.
-func (w *worker) getBacklogDuration(byteCount int64, minSlowdown float64) time.Duration {
-	slowdown := max(computeSlowdown(w.backlog.receiverDelay, maxReceiverSlowdown), minSlowdown)
-	return time.Duration(slowdown * float64(w.manager.getTransferDuration(byteCount*w.countBacklogSenders())))
+// getBacklogDuration returns the time over which the worker spreads byteCount bytes of backlog. Yielding further to
+// busy nodes only prolongs their overload (journal/zone-return.md).
+func (w *worker) getBacklogDuration(byteCount int64) time.Duration {
+	return w.manager.getTransferDuration(byteCount * w.countBacklogSenders())
 }
 
 func (s *hostedReplica) CreditBacklog(byteCount int64) {
 	w := s.worker
-	w.backlog.limiter.AddCost(w.now, -w.getBacklogDuration(byteCount, 1))
+	w.backlog.limiter.AddCost(w.now, -w.getBacklogDuration(byteCount))
 }
 
 // resumeBacklogs lets waiting replicas send for as long as the allowance lasts.
@@ -96,7 +93,7 @@ func (w *worker) resumeBacklogs() {
 
 // chargeCatchUp counts the bytes of a snapshot to a voter against this node's snapshot_rate.
 func (m *Manager) chargeCatchUp(byteCount int64) {
-	o, duration := &m.outgoingSnapshots, time.Duration(m.getSenderSlowdown()*float64(m.getTransferDuration(byteCount)))
+	o, duration := &m.outgoingSnapshots, m.getTransferDuration(byteCount)
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.catchUpLimiter.AddCost(m.Scheduler.Now(), duration)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
-	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 )
 
 func newRandomValue(size int) string {
@@ -132,48 +131,41 @@ func TestReturnedNodeRelievesOverloadedPeersWhileItCatchesUp(t *testing.T) {
 }
 
 // The backlog takes 6 s at snapshot_rate, and 24 s at the quarter that any busy node keeps for transfers.
-func TestCatchUpYieldsToBusyNodesAndEnds(t *testing.T) {
-	const rangeCount = 24
+func TestBusyNodesDoNotProlongACatchUp(t *testing.T) {
+	const rangeCount, maxDuration = 24, 30 * time.Second
 	for name, test := range map[string]struct {
-		isReceiverBusy           bool
-		writeBytes               int
-		minDuration, maxDuration time.Duration
-	}{
-		"receiver":           {true, 0, 15 * time.Second, time.Minute},
-		"sender":             {false, 0, time.Minute, 3 * time.Minute},
-		"sender with writes": {false, 1 << 10, time.Minute, 3 * time.Minute},
-	} {
+		isReceiverBusy bool
+		writeBytes     int
+	}{"receiver": {true, 0}, "sender": {false, 0}, "sender with writes": {false, 1 << 10}} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, nodetest.Options{Settings: []string{"snapshot_rate=64KiB"}}, func(c testCluster) {
 				follower := c.restartBehind(rangeCount, 16<<10)
 				keys, _ := listRangeKeys(rangeCount)
 				startTime := c.Now()
-				for index := 0; !follower.IsReady() && c.Now().Sub(startTime) < test.maxDuration; index++ {
+				for index := 0; !follower.IsReady(); index++ {
+					if c.Now().Sub(startTime) > maxDuration {
+						t.Fatalf("the follower is still behind after %s", maxDuration)
+					}
 					c.reportQueueDelay(40*time.Millisecond, func(member *nodetest.Member) bool { return (member == follower) == test.isReceiverBusy })
 					if c.Sleep(50 * time.Millisecond); test.writeBytes > 0 {
 						c.PutValue(newRandomValue(test.writeBytes), keys[index%rangeCount])
 					}
-				}
-				if duration := c.Now().Sub(startTime); duration < test.minDuration || !follower.IsReady() {
-					t.Errorf("after %s the follower's readiness is %v, expected it from %s to %s", duration, follower.IsReady(), test.minDuration, test.maxDuration)
 				}
 			})
 		})
 	}
 }
 
-// Relief needs current ranges, and overloaded leaders have no CPU time to send them.
-func TestKnownIssueReturnedNodeRelievesOverloadSlowly(t *testing.T) {
+func TestReturnedNodeRegainsItsLeadersFromOverloadedPeers(t *testing.T) {
 	const rangeCount = 60
-	testcheck.ExpectTriggeredFailure(t, "the returned node lacks its leaderships after 20 s", func(isOverloaded bool) (hasFailed bool) {
-		runSerialCluster(t, nodetest.Options{Settings: []string{"snapshot_rate=64KiB"}}, func(c testCluster) {
-			c.SetSetting("auto_balance", "true")
-			follower := c.restartBehind(rangeCount, 16<<10)
-			for deadline := c.Now().Add(20 * time.Second); c.Now().Before(deadline); c.Sleep(50 * time.Millisecond) {
-				c.reportQueueDelay(60*time.Millisecond, func(member *nodetest.Member) bool { return isOverloaded && member != follower })
-			}
-			hasFailed = follower.GetHost().GetNodeLoad().LeaderCount < rangeCount*3/10
-		})
-		return hasFailed
+	runCluster(t, nodetest.Options{Settings: []string{"snapshot_rate=64KiB"}}, func(c testCluster) {
+		c.SetSetting("auto_balance", "true")
+		follower := c.restartBehind(rangeCount, 16<<10)
+		for deadline := c.Now().Add(20 * time.Second); c.Now().Before(deadline); c.Sleep(50 * time.Millisecond) {
+			c.reportQueueDelay(60*time.Millisecond, func(member *nodetest.Member) bool { return member != follower })
+		}
+		if count := follower.GetHost().GetNodeLoad().LeaderCount; count < rangeCount*3/10 {
+			t.Errorf("after 20 s the returned node leads %d of %d ranges", count, rangeCount)
+		}
 	})
 }

@@ -1,11 +1,13 @@
 package multiraft
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/replication/degradation"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/peer"
 	"github.com/curlew-grid/tierkv/internal/storage/diskbudget"
 )
@@ -27,6 +29,14 @@ func (s *hostedReplica) startHandoverIf(isAcceptable func(*peer.Health) bool, tr
 	slices.SortStableFunc(members, func(a, b keyspace.Replica) int {
 		return transferCounts[a.NodeID] - transferCounts[b.NodeID]
 	})
+	// Thousands of leaderships would deepen an overload, or exceed what a recovering node can carry.
+	rankLoad := func(member keyspace.Replica) int {
+		if health := m.getNodeHealth(member.NodeID); health.QueueDelay.IsOverloaded() || health.Report.Verdict.WithheldShare > 0 {
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(members, func(a, b keyspace.Replica) int { return rankLoad(a) - rankLoad(b) })
 	// A cold member is the last choice among equally healthy ones.
 	if cold := m.listColdNodes(&s.replica.GetState().Descriptor); cold != nil {
 		slices.SortStableFunc(members, func(a, b keyspace.Replica) int {
@@ -61,6 +71,20 @@ func (m *Manager) startHandovers(
 		}
 	})
 	return transferCount, newCount
+}
+
+// StartOptionalTransfers implements nodeapi.Host.
+func (m *Manager) StartOptionalTransfers(receivers map[keyspace.RangeID]keyspace.NodeID) (startedCount int) {
+	isPermitted := map[keyspace.NodeID]bool{}
+	for _, nodeID := range slices.Compact(slices.Sorted(maps.Values(receivers))) {
+		isPermitted[nodeID] = m.checkTransfer(nodeapi.TransferRequest{NodeID: nodeID, IsOptional: true}) == nil
+	}
+	m.visitSelectedReplicas(func(s *hostedReplica) bool { return isPermitted[receivers[s.rangeID]] }, func(s *hostedReplica) {
+		if nodeID := receivers[s.rangeID]; !m.isKnownCold(nodeID, s.rangeID) && s.startTransfer(nodeID) {
+			startedCount++
+		}
+	})
+	return startedCount
 }
 
 // HandOverLeadership stops campaigning and transfers every leadership that another node can take, until deadline.

@@ -71,7 +71,6 @@ type Manager struct {
 	copiedRecords             copiedRecords
 	changeLog                 changeLog
 	outgoingSnapshots         outgoingSnapshots
-	peerReturns               peerReturns
 	snapshotLimiter           snapshotLimiter
 	backfills                 backfillQueue
 	coldMembers               coldMembers
@@ -174,7 +173,6 @@ func (m *Manager) IsNodeAlive(nodeID keyspace.NodeID) bool {
 }
 
 func (m *Manager) handlePeerEvent(nodeID keyspace.NodeID, event peer.Event) {
-	m.peerReturns.recordEvent(m.Scheduler.Now(), nodeID, event)
 	for _, w := range m.workers {
 		w.enqueuePeerChange(peerChange{nodeID: nodeID, hasRestarted: event == peer.Restarted})
 	}

@@ -242,34 +242,45 @@ func (s *hostedReplica) finishAbandonedMove(state *rangestate.State) error {
 	}
 }
 
+// checkTransfer returns the reason for which the requested node may not take over now, or nil.
+func (m *Manager) checkTransfer(request nodeapi.TransferRequest) error {
+	if err := m.checkChangesAllowed(); err != nil {
+		return err
+	}
+	health := m.getNodeHealth(request.NodeID)
+	if verdict := health.Report.Verdict; verdict.State == degradation.StateDegraded {
+		return fmt.Errorf("node %d is degraded (%s)", request.NodeID, verdict.Finding)
+	}
+	// The range serves no write during a transfer, whose messages wait in the receiver's queue several times.
+	if request.IsOptional && (health.QueueDelay.High >= m.Tuning.TransferTimeout/4 || slices.Contains(m.peers.ListOverloadedPeers(), request.NodeID)) {
+		return fmt.Errorf("node %d is overloaded (queue delay %s)", request.NodeID, health.QueueDelay.High)
+	}
+	// It also lasts for several syncs, which is too high a price for balance if one alone takes TransferTimeout.
+	if latency := m.getSyncLatency(request.NodeID); request.IsOptional && latency >= m.Tuning.TransferTimeout {
+		return fmt.Errorf("node %d has a slow disk (sync latency %s)", request.NodeID, latency)
+	}
+	return nil
+}
+
+// startTransfer requires the worker's mutex.
+func (s *hostedReplica) startTransfer(nodeID keyspace.NodeID) bool {
+	member, isMember := s.replica.GetState().Descriptor.FindReplicaOnNode(nodeID)
+	return isMember && !s.worker.manager.getNodeHealth(nodeID).IsLeaving && s.replica.TransferLeadership(member)
+}
+
 func (s *hostedReplica) transferLeadership(_ nodeapi.RangeTarget, request nodeapi.TransferRequest) (done kv.Empty, err error) {
 	m := s.worker.manager
 	if request.NodeID == m.NodeID {
 		return done, nil
 	}
-	if err := m.checkChangesAllowed(); err != nil {
+	if err := m.checkTransfer(request); err != nil {
 		return done, err
-	}
-	health := m.getNodeHealth(request.NodeID)
-	if verdict := health.Report.Verdict; verdict.State == degradation.StateDegraded {
-		return done, fmt.Errorf("node %d is degraded (%s)", request.NodeID, verdict.Finding)
-	}
-	// The range serves no write during a transfer, whose messages wait in the receiver's queue several times.
-	if request.IsOptional && (health.QueueDelay.High >= m.Tuning.TransferTimeout/4 || slices.Contains(m.peers.ListOverloadedPeers(), request.NodeID)) {
-		return done, fmt.Errorf("node %d is overloaded (queue delay %s)", request.NodeID, health.QueueDelay.High)
 	}
 	if request.IsOptional && m.isKnownCold(request.NodeID, s.rangeID) {
 		return done, fmt.Errorf("node %d is still copying the hot tables of range %d", request.NodeID, s.rangeID)
 	}
-	// It also lasts for several syncs, which is too high a price for balance if one alone takes TransferTimeout.
-	if latency := s.GetSyncLatency(request.NodeID); request.IsOptional && latency >= m.Tuning.TransferTimeout {
-		return done, fmt.Errorf("node %d has a slow disk (sync latency %s)", request.NodeID, latency)
-	}
 	hasStarted := false
-	s.runWithReplica(func(r *replica.Replica) {
-		member, isMember := r.GetState().Descriptor.FindReplicaOnNode(request.NodeID)
-		hasStarted = isMember && !health.IsLeaving && r.TransferLeadership(member)
-	})
+	s.runWithReplica(func(*replica.Replica) { hasStarted = s.startTransfer(request.NodeID) })
 	if !hasStarted {
 		if _, err := s.getLeaderState(); err != nil {
 			return done, err

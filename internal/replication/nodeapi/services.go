@@ -56,6 +56,8 @@ type Host interface {
 	ListReplicas() []ReplicaStatus
 	// ListNonFollowers is ListReplicas without those that follow another replica, and costs that much less.
 	ListNonFollowers() []ReplicaStatus
+	// StartOptionalTransfers begins what TransferLeadership with IsOptional does for each range, and waits for none.
+	StartOptionalTransfers(receivers map[keyspace.RangeID]keyspace.NodeID) (startedCount int)
 	// CountSkippableScans returns how many rounds in a row a periodic scan may leave out. It is zero unless the node has many replicas,
 	// and none has had an event for a while. Only time can then make work due.
 	CountSkippableScans() int
