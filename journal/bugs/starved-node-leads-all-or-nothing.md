@@ -27,4 +27,7 @@ Below 20 ms, the balancer leaves a node a third of its peers' requests, and it d
 
 **Cost.** A starved node that leads again is exposed to its next loss of capacity. In these runs it had about 340 leaders when its first uploads began, which gave two seconds with a p99 of 0.7 to 1 s and a second finding. The earlier build was still in its hold then.
 
+On three nodes of four cores at 500,000 puts/s, the stopped node waited about 12 ms without any leader, so it kept 0 to 16 in three runs, and p99 stayed near 10 ms.
+The earlier build returned 357 in its one quiet run, had a p99 of 70 ms, and lost them again. **So with this fault and idle peers, the result is still about none.** A stable part is shown in simulation, and on two cores.
+
 **Tests.** `TestStarvedNodeLeadsWhatItCanCarry`, `TestBurstsOfStarvationLeaveNoLongHold`, and "a third of the peers' requests" of `TestTransfersOfOneRound`.
