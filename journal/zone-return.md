@@ -53,7 +53,7 @@ Chosen:
 
 - **Leaders return early only from an overloaded node.** Otherwise they wait for 95%.
 - **The catch-up waits while its receiver's peak is within 3% of that level**, for at most 3 s at a time. Refusals on the returned node fell to under 100, but it also led later in that run.
-- **It slows down with the square of the queue delay above 10 ms.** For the sender that includes the new writes, which had been a floor of about 150 ranges a second, and ends after two minutes.
+- **Later [removed](#on-separate-machines): it slows down with the square of the queue delay above 10 ms.** For the sender that includes the new writes, which had been a floor of about 150 ranges a second, and ends after two minutes.
   With overloaded survivors, p99 grew by 0.8 s a second after the return without this, and by 0.3 s with it, against 0.2 s during the outage itself. These are single runs on a shared machine.
   The cost: redundancy returns up to two minutes later, and in that run leaders were even only after 45 s.
 - **Less waste.** Placement requested 10,000 transfers in 8 s that leaders refused, since the receiver was overloaded; it now knows that. A busy system leader plans at most twice a second,
@@ -82,4 +82,12 @@ One run each; no put failed, and no answer was wrong. `1499e0fa` returns leaders
 ## What stands in the way
 
 The target is a p99 of at most 150 ms in every second from 3 s on. On one-core nodes it is missed in one to three seconds of a good run, by garbage collections; the outage has those too, and so do some runs without a fault.
-A rate that leaves the survivors no slack still gives seconds (`TestKnownIssueReturnedNodeRelievesOverloadSlowly`). The worker then gets only 36% to 41% of the core, and background jobs, reads and the network the rest.
+A rate that leaves the survivors no slack still gives seconds. The worker then gets only 36% to 41% of the core, and background jobs, reads and the network the rest.
+
+## On separate machines
+
+On 24 machines at 1,500,000 puts/s, the zone needed 227 s or more to catch up, against 91 s for 0.4, and the survivors' writes took 100 to 450 ms throughout. After a power loss, most catch-ups took 56 to 100 s.
+Those machines wait 10 to 40 ms for a worker in ordinary operation, so the slowdown never ended. While it included the new writes, the backlog could grow. Merges failed for as long as a member lagged.
+**Both slowdowns are removed,** and the pace is that of 0.4 again: redundancy matters more than a few slow seconds.
+
+That costs latency on one-core nodes. At 60%, on a shared machine, nine seconds had a p99 of 1.1 to 1.5 s, and the catch-up took 26 s. Both survivors were already 89% to 98% busy before the return.

@@ -6,7 +6,7 @@
 
 **Cause.** The catch-up and its control work added a fifth to nodes with less than that to spare. It never fell below a quarter of `snapshot_rate` plus the write rate, and the returned node took no leadership until it was nearly done.
 
-**Fix.** The catch-up yields to the queue delay at both ends, and to the receiver's disk. An overloaded leader's current ranges go to the returned node at once. [zone-return.md](../zone-return.md) has the runs, the cost and what remains.
+**Fix.** The catch-up yields to the receiver's disk. Yielding to queue delays too was built and removed. An overloaded leader's current ranges go to the returned node at once. [zone-return.md](../zone-return.md) has the runs, the cost and what remains.
 
-**Tests.** `TestCatchUpYieldsToBusyNodesAndEnds`, `TestReturnedNodeRelievesOverloadedPeersWhileItCatchesUp`, `TestCatchUpWaitsOnlyForAPeakThatPasses` and `TestOverloadedNodesAreGivenNoLeaderships`.
+**Tests.** `TestBusyNodesDoNotProlongACatchUp`, `TestReturnedNodeRegainsItsLeadersFromOverloadedPeers`, `TestReturnedNodeRelievesOverloadedPeersWhileItCatchesUp`, `TestCatchUpWaitsOnlyForAPeakThatPasses` and `TestOverloadedNodesAreGivenNoLeaderships`.
 `TestReturnedNodeLeadsEarlyOnlyToRelieveAnOverload` replaces the known issue, and includes `TestRestartedNodeLeadsOnlyAfterCatchingUp`.
