@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+	"os"
 	"runtime/debug"
 	"strings"
 	"unsafe"
@@ -52,4 +54,12 @@ func (r heapRegion) getOffset(buffer []byte) int64 {
 // objects on a machine whose pages are larger than the runtime's.
 func discardPages(buffer []byte) {
 	_ = unix.Madvise(buffer[:len(buffer)-len(buffer)%unix.Getpagesize()], unix.MADV_DONTNEED)
+}
+
+// measureResidentSize returns zero if the size is unknown.
+func measureResidentSize() int64 {
+	var virtualPageCount, residentPageCount int64
+	statistics, _ := os.ReadFile("/proc/self/statm")
+	_, _ = fmt.Sscan(string(statistics), &virtualPageCount, &residentPageCount)
+	return residentPageCount * int64(unix.Getpagesize())
 }

@@ -15,3 +15,5 @@ func (heapRegion) populatePages(_, _ int64) {}
 func (heapRegion) getOffset([]byte) int64 { return math.MaxInt64 }
 
 func discardPages([]byte) {}
+
+func measureResidentSize() int64 { return 0 }

@@ -20,6 +20,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/routing/feedapi"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/routing/rpc"
 	"github.com/curlew-grid/tierkv/internal/server/audit"
 	"github.com/curlew-grid/tierkv/internal/server/auth"
 	"github.com/curlew-grid/tierkv/internal/server/rpcserver"
@@ -101,7 +102,7 @@ func NewGRPC(ctx context.Context, node Node, authenticator *auth.Authenticator) 
 	acceptor := connectionAcceptor{insecure.NewCredentials(), budget, writes, reads, authenticator != nil}
 	options := []grpc.ServerOption{
 		grpc.Creds(acceptor), grpc.ReadBufferSize(0), grpc.ChainUnaryInterceptor(limiter.countCall, reserveResponseMemory, server.limitCallTime, auditCall),
-		grpc.NumStreamWorkers(callWorkerCount),
+		grpc.NumStreamWorkers(callWorkerCount), grpc.WriteBufferSize(getWriteBufferSize(budget.GetMemoryLimit())),
 		grpc.InTapHandle(admitCall), grpc.UnaryInterceptor(handleReceivedCall), grpc.StreamInterceptor(server.serveStreamUntilDrained),
 		grpc.ForceServerCodecV2(newBatchCodec()), grpc.MaxConcurrentStreams(maxConcurrentCalls), grpc.MaxHeaderListSize(maxHeaderSize), grpc.ConnectionTimeout(transferTimeout),
 	}
@@ -131,6 +132,12 @@ func NewGRPC(ctx context.Context, node Node, authenticator *auth.Authenticator) 
 		}
 	}()
 	return server
+}
+
+// getWriteBufferSize takes zero for no limit. Each connection holds such a buffer while it writes.
+func getWriteBufferSize(memoryLimit int64) int {
+	const memoryPerBufferByte = 8 << 10
+	return int(min(cmp.Or(memoryLimit/memoryPerBufferByte, rpc.WriteBufferSize), rpc.WriteBufferSize))
 }
 
 func handleReceivedCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {

@@ -53,6 +53,8 @@ func newInputPools(budget *memorybudget.Budget, scheduler sched.Scheduler, memor
 	for index := range pools {
 		pools[index] = &inputPool{memory: budget.NewPool(scheduler, inputCopyCount, capacity), capacity: capacity, holders: map[*streamInput]int{}}
 	}
+	// Even a refusal needs the message.
+	pools[1].memory.Guarantee(kv.MaxValueSize + maxSmallMessageSize)
 	return pools
 }
 

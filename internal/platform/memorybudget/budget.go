@@ -1,7 +1,7 @@
 // Package memorybudget counts the memory of all requests of a node against one capacity (journal/memory-budget.md).
 //
 // Each connection, and each pool that isolates one kind of request, has an Account. An account may hold as much as
-// remains free, so requests that wait for a long time cannot exhaust the budget, and an empty account can always take one request.
+// remains free, so requests that wait for a long time cannot exhaust the budget, and an empty account can take one request.
 // The capacity follows the measured heap, so it also covers caches, memtables and errors of the estimates.
 package memorybudget
 
@@ -20,14 +20,16 @@ const (
 	// The capacity stays between these percentages of the soft limit.
 	minCapacityPercent, maxCapacityPercent = 5, 40
 	// Above the target, caches and buffers shrink by a quarter for each measurement, down to minBufferPercent of their size.
-	// They grow by bufferPercentStep while less than spareHeapPercent of the target is live.
-	minBufferPercent, bufferPercentStep, spareHeapPercent = 25, 5, 90
+	// They grow by as many percent as the live heap is below spareHeapPercent of the target.
+	minBufferPercent, spareHeapPercent = 25, 90
+	// maxUnboundedSize is the memory of the largest request that an empty account can take whatever the heap's size.
+	maxUnboundedSize = 1 << 20
 )
 
 // Budget is the memory for the requests of one node. It is thread-safe. A nil Budget has no limit.
 type Budget struct {
 	// spareSize is the capacity without its lower bound.
-	capacity, spareSize, usedSize atomic.Int64
+	capacity, spareSize, maxCapacity, usedSize atomic.Int64
 	// isReduced is set while the heap limits the capacity, and hasShortage once a request has then not fitted.
 	isReduced, hasShortage atomic.Bool
 	isAboveTarget          atomic.Bool
@@ -53,24 +55,25 @@ func (b *Budget) FitHeap(softLimit, liveSize int64) {
 	targetSize := max(softLimit/100*minTargetPercent, softLimit/100*maxTargetPercent-burstSize)
 	capacity, maxCapacity := targetSize-liveSize+b.usedSize.Load(), softLimit/100*maxCapacityPercent
 	b.capacity.Store(min(max(capacity, softLimit/100*minCapacityPercent), maxCapacity))
+	b.maxCapacity.Store(maxCapacity)
 	b.spareSize.Store(min(capacity, maxCapacity))
 	b.isReduced.Store(capacity < maxCapacity)
 	b.hasShortage.Store(false)
 	b.isAboveTarget.Store(liveSize > targetSize)
-	b.fitBuffers(softLimit, liveSize < targetSize/100*spareHeapPercent)
+	b.fitBuffers(softLimit, max(spareHeapPercent-liveSize*100/targetSize, 0))
 }
 
 // IsAboveTarget reports whether the last FitHeap found more than the target live.
 func (b *Budget) IsAboveTarget() bool { return b != nil && b.isAboveTarget.Load() }
 
-func (b *Budget) fitBuffers(softLimit int64, mayGrow bool) {
+func (b *Budget) fitBuffers(softLimit, addedPercent int64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	percent, maxPercent := b.bufferPercent.Load(), max(min(softLimit, b.initialLimit)*100/b.initialLimit, 1)
 	if b.IsAboveTarget() {
 		percent = percent * 3 / 4
-	} else if mayGrow {
-		percent += bufferPercentStep
+	} else {
+		percent += addedPercent
 	}
 	if percent = min(max(percent, maxPercent*minBufferPercent/100, 1), maxPercent); percent != b.bufferPercent.Swap(percent) {
 		b.resizers = slices.DeleteFunc(b.resizers, func(resize func() bool) bool { return !resize() })
@@ -142,7 +145,7 @@ func (a *Account) CanAddAfter(pendingSize, size int64) bool {
 }
 
 func (a *Account) canAddTo(usedSize, size int64) bool {
-	if usedSize == 0 || usedSize+size <= a.guaranteedSize || usedSize+size <= a.GetLimit() {
+	if usedSize+size <= a.guaranteedSize || usedSize+size <= a.GetLimit() || usedSize == 0 && a.budget.allowsSingleRequest(size*a.copyCount) {
 		return true
 	}
 	a.RecordShortage()
@@ -152,6 +155,13 @@ func (a *Account) canAddTo(usedSize, size int64) bool {
 // CanOverdraw reports whether the other accounts leave half of the memory for requests free. One request may then exceed GetLimit.
 func (a *Account) CanOverdraw() bool {
 	return a == nil || a.budget.usedSize.Load()-a.usedSize.Load()*a.copyCount < a.budget.spareSize.Load()/2
+}
+
+// allowsSingleRequest reports whether an empty account may exceed its limit. A node has about 20 accounts that could each
+// take a value of the largest size, so their sum is bounded while the heap is too large.
+func (b *Budget) allowsSingleRequest(size int64) bool {
+	usedSize := b.usedSize.Load()
+	return size <= maxUnboundedSize || !b.IsAboveTarget() || usedSize+min(size, usedSize) <= b.maxCapacity.Load()
 }
 
 // RecordShortage follows a refusal that GetLimit may have caused.

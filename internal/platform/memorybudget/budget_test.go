@@ -63,7 +63,7 @@ func TestPoolsWaitForTheBudget(t *testing.T) {
 	const size = 10_000
 	testcheck.RunInBubble(t, func(t *testing.T) {
 		budget := New(softLimit)
-		pool, contextPool := budget.NewPool(sched.NewReal(), 1, 10*size), budget.NewSemaphore(1, 10*size)
+		pool, contextPool := budget.NewPool(sched.NewReal(), 1, 10*size), budget.NewSemaphore(sched.NewReal(), 1, 10*size)
 		for name, acquire := range map[string]func() bool{
 			"Pool": func() bool { return pool.Acquire(size, time.Now().Add(time.Second)) },
 			"Semaphore": func() bool {
@@ -85,4 +85,18 @@ func TestPoolsWaitForTheBudget(t *testing.T) {
 			t.Error("a failed wait has kept memory")
 		}
 	})
+}
+
+func TestLargeRequestsOfEmptyAccountsAreBoundedAboveTheTarget(t *testing.T) {
+	const softLimit, requestSize = 100 << 20, 12 << 20
+	budget, admittedCount := New(softLimit), 0
+	budget.FitHeap(softLimit, softLimit)
+	for range 20 {
+		if budget.NewAccount(1, 0).TryAdd(requestSize) {
+			admittedCount++
+		}
+	}
+	if admittedCount != 3 || !budget.NewAccount(1, 0).TryAdd(maxUnboundedSize) {
+		t.Errorf("%d large requests were admitted, expected 3 and a small one", admittedCount)
+	}
 }

@@ -40,6 +40,13 @@ func (b *Budget) NewPool(scheduler sched.Scheduler, copyCount, capacity int64) *
 	}
 }
 
+// Guarantee makes size bytes independent of the budget. It must precede the pool's use.
+func (p *Pool) Guarantee(size int64) {
+	if p.account != nil {
+		p.account.guaranteedSize = max(p.account.guaranteedSize, size)
+	}
+}
+
 func (p *Pool) tryAddToBudget(size int64) bool {
 	return p.waiterCount.Load() == 0 && p.account.TryAdd(size)
 }
@@ -97,15 +104,18 @@ type Semaphore interface {
 	Release(size int64)
 }
 
-// contextPool is a Pool for callers that have a context instead of a scheduler.
+// contextPool is a Pool for callers that have a context instead of a deadline.
 type contextPool struct {
+	scheduler       sched.Scheduler
 	available, turn *semaphore.Weighted
 	account         *Account
 }
 
-// NewSemaphore is NewPool for callers that have a context instead of a scheduler.
-func (b *Budget) NewSemaphore(copyCount, capacity int64) Semaphore {
-	return &contextPool{available: semaphore.NewWeighted(capacity), turn: semaphore.NewWeighted(1), account: b.NewPoolAccount(copyCount, capacity)}
+// NewSemaphore is NewPool for callers that have a context instead of a deadline.
+func (b *Budget) NewSemaphore(scheduler sched.Scheduler, copyCount, capacity int64) Semaphore {
+	return &contextPool{
+		scheduler: scheduler, available: semaphore.NewWeighted(capacity), turn: semaphore.NewWeighted(1), account: b.NewPoolAccount(copyCount, capacity),
+	}
 }
 
 func (p *contextPool) TryAcquire(size int64) bool {
@@ -126,7 +136,7 @@ func (p *contextPool) Acquire(ctx context.Context, size int64) (err error) {
 	if err = p.turn.Acquire(ctx, 1); err == nil {
 		defer p.turn.Release(1)
 		for err == nil && !p.account.TryAdd(size) {
-			time.Sleep(pollInterval)
+			p.scheduler.Sleep(pollInterval)
 			err = ctx.Err()
 		}
 	}

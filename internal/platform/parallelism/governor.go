@@ -157,6 +157,7 @@ func setProcessorCount(count int) {
 	isReduced.Store(count == 1)
 	if count == 0 && defaultCount.Load() != 0 {
 		runtime.SetDefaultGOMAXPROCS()
+		applyCoreLimit()
 		defaultCount.Store(0)
 	} else if count != 0 && (defaultCount.Load() == 0 || count != runtime.GOMAXPROCS(0)) {
 		defaultCount.Store(int64(GetCoreCount()))

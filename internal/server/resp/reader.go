@@ -18,6 +18,8 @@ const (
 	// A connection reads into readBufferSize bytes, and into pipelineBufferSize while that fills, so that one read yields a whole window of small commands.
 	readBufferSize     = 16 << 10
 	pipelineBufferSize = 128 << 10
+	// A compact connection has only idleBufferSize until a read fills that.
+	idleBufferSize = 1 << 10
 	// pipelineBufferTimeout is how long a connection without input keeps the larger buffer.
 	pipelineBufferTimeout = time.Second
 	// One batch gathers input for at most gatherTimeout, and in at most maxGatheredSize bytes of buffers.
@@ -44,6 +46,7 @@ type commandReader struct {
 	heldSize    int
 	// hasPipelineBuffer is set from a successful limiter.tryReservePipelineBuffer to its release.
 	hasPipelineBuffer bool
+	isCompact         bool
 }
 
 // waitForMoreInput briefly waits for the rest of an incomplete command, and reports whether any arrived. The arguments of parsed commands stay valid.
@@ -121,6 +124,8 @@ func (r *commandReader) prepareBuffer() error {
 	}
 	baseSize := r.getBaseSize()
 	switch {
+	case r.isCompact && !r.hasPipelineBuffer && inputSize < idleBufferSize && size <= idleBufferSize:
+		size = idleBufferSize
 	case len(r.unparsed) == size && size >= baseSize:
 		// A declared length alone allocates nothing. Growing in one step, a connection seldom waits for memory while it holds some.
 		size = max(r.neededSize+readBufferSize, size+size/4)
@@ -128,7 +133,7 @@ func (r *commandReader) prepareBuffer() error {
 		size = baseSize
 	}
 	r.isGathering, r.heldSize = false, 0
-	if err := r.limiter.reserveBuffer(size - baseSize); err != nil {
+	if err := r.limiter.reserveBuffer(max(size-baseSize, 0)); err != nil {
 		return err
 	}
 	if size != cap(r.buffer) {

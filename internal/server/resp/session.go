@@ -65,7 +65,7 @@ func newSession(connection io.ReadWriter, limits limiter, commands *batch) *sess
 		bufferSize = compactWriteBufferSize
 	}
 	s := &session{
-		reader: commandReader{source: connection, limiter: limits},
+		reader: commandReader{source: connection, limiter: limits, isCompact: commands.writes.isCompact},
 		writer: bufio.NewWriterSize(connection, bufferSize), batch: commands,
 	}
 	commands.Deliver, commands.Flush = s.deliverReply, func() { _ = s.flushOutput() }
