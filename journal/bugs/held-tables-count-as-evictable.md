@@ -5,7 +5,7 @@
 **How it showed.** With the bucket down or an object lost, writes hung for 30 s and ended as `unavailable` at half of the backlog limit, while `status` expected no refusal. A lost object that nobody could rebuild did that for ever, to all ranges, and kept `node wait-ready` from passing.
 
 **Causes.**
-- The guard held the tables, but the disk budget counted them as evictable, so the node never reached its backlog limit. By reading, the same held for all tables while the bucket is suspended; that case shares the fix, and has no test.
+- The guard held the tables, but the disk budget counted them as evictable, so the node never reached its backlog limit. The same held for all tables after the bucket was replaced by an earlier copy.
 - The evictor counted them towards its target, and so evicted too little of other ranges.
 - The guard held them also for an object that they could not rebuild, and their comparison could never finish.
 
@@ -19,4 +19,4 @@ An object that the copies cannot rebuild holds them only as long as it holds ver
 
 **Cost.** In an outage, a node that has not compared its tables refuses writes earlier, by their size.
 
-**Tests.** `TestHeldUnverifiedCopiesCountAgainstBacklogLimit`, `TestHeldUnverifiedCopiesDoNotStopOtherEvictions` and `TestLostTableWithoutCopiesBlocksNeitherUpgradeNorWrites`.
+**Tests.** `TestHeldUnverifiedCopiesCountAgainstBacklogLimit`, `TestHeldUnverifiedCopiesDoNotStopOtherEvictions`, `TestWritesStopAtBacklogLimitWhileEvictionIsSuspended` and `TestLostTableWithoutCopiesBlocksNeitherUpgradeNorWrites`.

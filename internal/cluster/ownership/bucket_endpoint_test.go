@@ -130,3 +130,32 @@ func TestFaultModelLimitWitnessesUseCopyOfBucket(t *testing.T) {
 		})
 	}
 }
+
+func TestWritesStopAtBacklogLimitWhileEvictionIsSuspended(t *testing.T) {
+	const diskLimit = 16 << 20
+	runWithEndpoints(t, 3, func(c *nodetest.Cluster, endpoints []*switchedStore) {
+		copied := c.Bucket.Clone()
+		c.Sleep(time.Minute)
+		for index := range diskLimit / 3 / valueSize {
+			c.PutValue(newRandomValue(c), fmt.Sprint("uploaded", index))
+		}
+		c.TierAll()
+		c.Sleep(time.Minute)
+		switchEndpoints(c, endpoints, copied, 0)
+		c.WaitUntil("the rollback is recorded", func() bool { return c.ReadSystemState().Bucket.IsRolledBack })
+		for _, member := range c.Nodes {
+			member.DiskLimit = diskLimit
+			killNodes(c, member)
+			startNodes(c, member)
+			c.Sleep(10 * time.Second)
+		}
+		var response kv.Response
+		for index := 0; response.Status == kv.StatusOK; index++ {
+			c.Sleep(100 * time.Millisecond)
+			response = c.Router.Execute(kv.Request{Kind: kv.KindPut, Key: fmt.Append(nil, "key", index), Value: []byte(newRandomValue(c))}, c.Now().Add(30*time.Second))
+		}
+		if response.Status != kv.StatusDiskLimit {
+			t.Errorf("the puts ended with %q (%s), expected StatusDiskLimit", response.Status, response.Message)
+		}
+	})
+}
