@@ -8,7 +8,7 @@ Found by a model-run check of the batch fixes, before any release had it.
 
 **Fix.** A command that waits for its client leaves the fast pool, as one that waits for the bucket does. A batch that queues has only the holders of its own pool closed.
 
-**Still open.** A second such reader finds the slow pool full and keeps the fast one. Large batches that need the slow pool also wait for the first. A reply cannot be streamed, since one failed key makes it an error, so serving any number of them exceeds `--memory-limit`, as the last release did (`TestKnownIssueSlowClientsKeepLargeBatchesQueued`).
+**Left open then.** A second such reader finds the slow pool full and keeps the fast one. Large batches that need the slow pool also wait for the first. A reply cannot be streamed, since one failed key makes it an error, so serving any number of them exceeds `--memory-limit`, as the last release did ([fix](two-slow-clients-block-large-batches.md)).
 
 **Cost.** None measured.
 

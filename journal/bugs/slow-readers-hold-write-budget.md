@@ -14,6 +14,6 @@ Found by a model-run check of the [budget](pipelined-writes-exceed-memory.md), w
 
 **Cost.** Up to 1/64 of the memory limit.
 
-**Still open.** Pipelines with other commands are still shortened (`TestKnownIssueSlowReadersShortenMixedPipelines`). A fix must free finished steps before their delivery, and was not tried. Clients that send only `SET`s and fill their sockets with unread replies can hold the quarter too.
+**Left open then.** Pipelines with other commands are still shortened ([fix](slow-readers-shorten-mixed-pipelines.md)). A fix must free finished steps before their delivery, and was not tried. Clients that send only `SET`s and fill their sockets with unread replies can hold the quarter too.
 
 **Test.** `TestUnansweredMixedBatchesDoNotShortenBatchesOfWrites`.

@@ -133,7 +133,7 @@ func (b *Budget) closeStalledConnections() {
 			return
 		}
 		for _, account := range accounts {
-			if (hasValueWaiters && account.heldSize.Load() > 0 || account.isBlockingKeyWaiters()) && account.isStalled() {
+			if (hasValueWaiters && account.heldSize.Load() > 0 || account.IsBlockingKeyWaiters()) && account.isStalled() {
 				account.closeConnection()
 			}
 		}

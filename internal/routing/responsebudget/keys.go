@@ -148,8 +148,8 @@ func (r *Reservation) ShrinkKeys(neededSize int64) {
 	}
 }
 
-// isBlockingKeyWaiters reports whether the connection holds memory of a pool for which a batch queues.
-func (a *Account) isBlockingKeyWaiters() bool {
+// IsBlockingKeyWaiters reports whether the connection holds memory of a pool for which a batch queues.
+func (a *Account) IsBlockingKeyWaiters() bool {
 	pools := &a.budget.keys
 	return slices.ContainsFunc([]*keyQueue{&pools.fast, &pools.slow}, func(queue *keyQueue) bool {
 		return queue.waiterCount.Load() > 0 && a.keyHolderCounts[queue.index].Load() > 0

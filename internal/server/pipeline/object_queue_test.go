@@ -48,7 +48,10 @@ func TestOverdueReadsOfAllBatchesAreBounded(t *testing.T) {
 		for index := range callerCount {
 			callers.Go(func() { n.runBatch(listObjectKeys(fmt.Sprint("cold-silent", index, "-"), 1000, 1), 3*time.Second) })
 		}
-		if callers.Wait(); n.silentRequestCount > maxRequestCount {
+		callers.Wait()
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		if n.silentRequestCount > maxRequestCount {
 			t.Errorf("the bucket got %d requests, expected at most %d", n.silentRequestCount, maxRequestCount)
 		}
 	})

@@ -34,6 +34,7 @@ func (c *limitedConnection) sendWithBacklog(send func() error) error {
 	if endWrite(); !timer.Stop() {
 		_ = c.SetReadDeadline(time.Now())
 		<-isFinished
+		c.recordSlowOutput()
 		// The timer's function may have cleared the deadline afterwards. The session sets a new one before it next needs input.
 		_ = c.SetReadDeadline(time.Now())
 	}

@@ -75,6 +75,8 @@ type limitedConnection struct {
 	isFirstChunkUnreserved bool
 	// recordInput is responsebudget.Account.RecordInput.
 	recordInput func()
+	// recordSlowOutput follows output that has waited for the client for backlogDelay.
+	recordSlowOutput func()
 	// isInputRefused is set once input has been discarded for lack of backlogBudget.
 	isInputRefused bool
 	// hasDiscardedInput also covers a stop.

@@ -27,7 +27,10 @@ func (o sessionOutput) HasSpace(size int) bool {
 	return size <= c.freeOutputSize && !c.hasOutputFailed
 }
 
-func (o sessionOutput) WaitForSpace() error {
+func (o sessionOutput) WaitForSpace() error { return o.waitForSpaceUnless(nil) }
+
+// waitForSpaceUnless also returns nil once isCancelled, which may be nil, reports true.
+func (o sessionOutput) waitForSpaceUnless(isCancelled func() bool) error {
 	if err := o.session.flushOutput(); err != nil {
 		return err
 	}
@@ -39,7 +42,7 @@ func (o sessionOutput) WaitForSpace() error {
 	}
 	account.SetSendingSize(excessSize)
 	defer account.SetSendingSize(0)
-	return c.runOutput(func() error { return c.waitForDelivery(maxUndeliveredSize) })
+	return c.runOutput(func() error { return c.waitForDelivery(maxUndeliveredSize, isCancelled) })
 }
 
 // Write waits for the acknowledgement of the first reply after a pause; see abandonmentMonitor.detectPause.
@@ -50,7 +53,7 @@ func (c *limitedConnection) Write(data []byte) (count int, _ error) {
 		if count, err = c.Conn.Write(data); err != nil || pausedAt.IsZero() {
 			return err
 		}
-		if err = c.waitForDelivery(0); err == nil {
+		if err = c.waitForDelivery(0, nil); err == nil {
 			c.abandonment.confirmClient(pausedAt)
 		}
 		return err
@@ -74,13 +77,13 @@ func (c *limitedConnection) runOutput(send func() error) (err error) {
 	return err
 }
 
-// waitForDelivery waits until the client's TCP has acknowledged all output but maxUndeliveredSize bytes.
-func (c *limitedConnection) waitForDelivery(maxUndeliveredSize int) error {
+// waitForDelivery waits until the client's TCP has acknowledged all output but maxUndeliveredSize bytes, or isCancelled reports true.
+func (c *limitedConnection) waitForDelivery(maxUndeliveredSize int, isCancelled func() bool) error {
 	previousSize := 0
 	for interval := minDeliveryPollInterval; ; interval = min(2*interval, maxDeliveryPollInterval) {
 		size := getUndeliveredSize(c.Conn)
 		// An empty write reports a reset, a local closure or the write deadline.
-		if _, err := unwrapTLS(c.Conn).Write(nil); err != nil || size <= maxUndeliveredSize {
+		if _, err := unwrapTLS(c.Conn).Write(nil); err != nil || size <= maxUndeliveredSize || isCancelled != nil && isCancelled() {
 			return err
 		} else if size < previousSize {
 			c.renewWriteDeadline()

@@ -86,3 +86,26 @@ func TestHeldWritesDoNotBlockAClientThatSendsBeforeItReads(t *testing.T) {
 		t.Error("the replies are not one value and +OK for each pair")
 	}
 }
+
+func TestClientThatReadsNothingKeepsNoLargeBatchQueued(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
+	cluster := rpctest.StartCluster(t)
+	cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, _ func() kv.Response) {
+		call.Complete(kv.Response{Value: fmt.Appendf(nil, "%500s", call.Key)})
+	})
+	clusterRouter, expected := cluster.NewRouter(t), encodeMultiGetReply("k")
+	var clients []net.Conn
+	for range 3 {
+		client, accepted := openSmallSocketPair(t)
+		go serveConnection(newTestConnection(t.Context(), accepted, time.Minute), newTestBatch(clusterRouter, time.Minute), nil)
+		_, err := io.WriteString(client, encodeCommand(append([]string{"MGET"}, listKeys("k", largeReadKeyCount)...)...)+"QUIT\n")
+		_, readErr := io.ReadFull(client, make([]byte, 1))
+		testcheck.RequireNoError(t, err, readErr)
+		clients = append(clients, client)
+	}
+	for index, client := range clients {
+		if output, err := io.ReadAll(client); string(output) != expected[1:] {
+			t.Errorf("client %d got %d bytes and the error %v, expected %d bytes", index, len(output)+1, err, len(expected))
+		}
+	}
+}

@@ -101,6 +101,7 @@ func serveConnection(connection *limitedConnection, commands *batch, authenticat
 	})
 	commands.GetStopDeadline = connection.getStopDeadline
 	connection.recordInput = commands.Account.RecordInput
+	connection.recordSlowOutput = func() { commands.writes.hasWaitedForClient = true }
 	connection.abandonment.connection, connection.abandonment.readTimeout = connection.Conn, commands.Timeout
 	connection.abandonment.establishedAt = time.Now().Add(-getTimeSinceOutput(connection.Conn))
 	commands.IsAbandoned = connection.abandonment.areReadsAbandoned

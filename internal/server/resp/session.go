@@ -44,6 +44,8 @@ type session struct {
 	batch  *batch
 	// replies has those that are not yet written.
 	replies []reply
+	// unwrittenCount is the number of values that writeValues has left to resumeReply.
+	unwrittenCount int
 	// login is nil on a listener without TLS.
 	login    *login
 	recorder audit.Recorder
@@ -113,6 +115,8 @@ func (s *session) addSteps(kind replyKind, request kv.Request, keys [][]byte) {
 	}
 	if !s.batch.runQueuedCommand(request, keys, keepsValues) {
 		s.deliverReply(newFailedSteps(pipeline.NoMemoryResponse))
+	} else if s.unwrittenCount > 0 {
+		s.resumeReply(request, keys)
 	}
 	s.isClosing = s.finishReplies(false) != nil || s.isClosing
 }
@@ -199,11 +203,9 @@ func (s *session) writeReply(reply reply, steps []*pipeline.Step) {
 	switch reply.kind {
 	case replyValues:
 		s.writeBytes(redcon.AppendArray(buffer, len(steps)))
-		fallthrough
+		s.writeValues(steps, reply.isRESP3)
 	case replyValue:
-		for _, step := range steps {
-			s.writeValue(&step.Response, reply.isRESP3)
-		}
+		s.writeValue(&steps[0].Response, reply.isRESP3)
 	case replyLength:
 		s.writeBytes(redcon.AppendInt(buffer, int64(steps[0].ValueSize)))
 	case replyOK:

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/server/pipeline"
 	"github.com/curlew-grid/tierkv/internal/server/rpctest"
 )
@@ -54,16 +53,4 @@ func TestUnansweredMixedBatchesDoNotShortenBatchesOfWrites(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestKnownIssueSlowReadersShortenMixedPipelines(t *testing.T) {
-	testcheck.ExpectTriggeredFailure(t, "unanswered batches of other connections shorten a batch", func(isAnswerPending bool) bool {
-		fillBatch, requests := newBatchFiller(t), slices.Insert(listPuts(4000), 0, getRequest)
-		for range 4 {
-			if commands := fillBatch(requests); !isAnswerPending {
-				commands.runCommands()
-			}
-		}
-		return fillBatch(requests).getStepCount() < len(requests)
-	})
 }
