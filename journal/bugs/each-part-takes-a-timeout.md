@@ -2,16 +2,19 @@
 
 **Found by** a model-run check of the [lanes](unreadable-keys-fill-the-window.md).
 
-**How it showed.** 20,000 `EXISTS` of cold keys took 60 s in a bucket outage, and now take 13 s. Reads and writes of a range without a quorum had the same fault.
+**How it showed.** 20,000 `EXISTS` of cold keys took 60 s in a bucket outage, and now take about 15 s. Reads and writes of a range without a quorum had the same fault.
 
 **Cause.** A lane's stall ended with its part of 4,096 commands.
 
-**Fix.** The session keeps the causes of its timeouts while it has input that the client sent without their replies. Those commands get one attempt at a range that timed out, until it has a success. They wait for the bucket for 500 ms without a success, or four times its recent latency. Healthy ranges and objects are served as usual.
+**Fix.** The session keeps the ranges and objects that have timed out while it has input that the client sent without their replies, for at most 10 s and until they have a success. Those commands get one attempt at such a range, and 1 s, or twice the bucket's last latency, for such an object.
+Eight objects that time out while the node has no success stand for all.
+
+**A wrong first version** gave every cold read 500 ms after any timeout, and let those short timeouts renew the state. A model-run check showed that a multiplexed connection then never recovered on a bucket with a latency of 600 ms, and that one unreadable key failed 2,000 readable ones.
 
 **Rejected.** Refusing later cold keys without an attempt fails those of readable objects. Ending a part early fails reads during an ordinary election.
 
 **What remains.** The first timeout still delays the later parts, as one unreadable `GET` delays the writes behind it: replies are ordered, and a node cannot hold an unbounded number of them. The known-issue test required that not to happen, and was replaced.
 
-**Cost.** A client that never waits for its replies gets the shorter timeouts for as long as the outage lasts.
+**Cost.** A read that was sent over 10 s before can fail although its object returns a second later. Parts that each meet a new silent object, beside readable ones, still take 10 s each.
 
-**Tests.** `TestPartsOfAPipelineShareOneTimeout`, `TestCommandsThatFollowTheRepliesOfATimeoutGetTheirWholeTimeout`.
+**Tests.** `TestPartsOfAPipelineShareOneTimeout`, `TestPartsOfAPipelineShareOneTimeoutInABucketOutage`, `TestUnreadableObjectFailsNoSlowReadOfALaterPart`, `TestStalledObjectIsReadAgainOnceItAnswers`, `TestCommandsThatFollowTheRepliesOfATimeoutGetTheirWholeTimeout`.

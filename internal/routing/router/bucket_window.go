@@ -12,8 +12,8 @@ const (
 	minBucketWindow, maxBucketWindow = 32, 512
 	// maxBucketQueueDelay is the latency above the bucket's own that shrinks the window.
 	maxBucketQueueDelay = time.Second
-	// A success with that delay takes 1/delayPenaltyDivisor of the window.
-	delayPenaltyDivisor = 16
+	// A success with backlogDelay above the bucket's own latency takes 1/delayPenaltyDivisor of the window.
+	backlogDelay, delayPenaltyDivisor = 2 * maxBucketQueueDelay, 16
 	// Up to maxOverdueCount overdue reads do not count toward the window, since the bucket may be silent for only their objects.
 	maxOverdueCount = 256
 	minOverdueDelay = 250 * time.Millisecond
@@ -64,11 +64,11 @@ func (w *BucketWindow) FinishRead(remainingCount int, startTime time.Time, laten
 	if isSuccess && (size == minBucketWindow || latency < w.baseLatency) {
 		w.baseLatency = latency
 	}
-	switch isDelayed := latency > w.baseLatency+maxBucketQueueDelay; {
-	case isDelayed && isSuccess:
+	switch {
+	case isSuccess && latency > w.baseLatency+backlogDelay:
 		// A leader serves half of its reads out of turn, so even a long queue has as many prompt successes as delayed ones.
 		size -= size / delayPenaltyDivisor
-	case isDelayed:
+	case latency > w.baseLatency+maxBucketQueueDelay:
 		size--
 	case isSuccess:
 		size++
@@ -91,6 +91,13 @@ func (w *BucketWindow) GetOverdueDelay(now time.Time) time.Duration {
 		return minOverdueDelay
 	}
 	return max(2*w.peakLatency, minOverdueDelay)
+}
+
+// GetPeakLatency returns the highest latency of the last successes, however long ago they were, or zero.
+func (w *BucketWindow) GetPeakLatency() time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.peakLatency
 }
 
 // IsServingBacklog reports whether a read has succeeded within maxAge, and a recent success has taken at least minLatency.

@@ -17,7 +17,7 @@ func TestBucketWindowShrinksWhenHalfOfItsReadsAreDelayed(t *testing.T) {
 	}
 	for range 100 {
 		finishRead(100 * time.Millisecond)
-		finishRead(2 * time.Second)
+		finishRead(3 * time.Second)
 	}
 	if window.TryStartRead(2*minBucketWindow, 0) {
 		t.Errorf("the window is above %d after 100 delayed reads", 2*minBucketWindow)

@@ -177,7 +177,7 @@ func (p *Pipeline) startDeferredSteps(kind laneKind, deadline time.Time, isExpir
 }
 
 // getLaneDeadline returns the deadline of an attempt of s that starts at now: one timeout after the lane or its object
-// began to stall, but not before that of its first attempt, unless the bucket has already timed out for this caller.
+// began to stall, but not before that of its first attempt, unless the object has already timed out for this caller.
 func (p *Pipeline) getLaneDeadline(s *Step, kind laneKind, now, deadline time.Time) time.Time {
 	if p.options.Timeout == 0 {
 		return deadline
@@ -190,8 +190,8 @@ func (p *Pipeline) getLaneDeadline(s *Step, kind laneKind, now, deadline time.Ti
 		stallTime = p.backlogTime
 	}
 	stepDeadline := stallTime.Add(p.options.Timeout)
-	if kind == laneBucket && p.earlierStalls.isBucketStalled {
-		stepDeadline = stallTime.Add(2 * p.options.BucketWindow.GetOverdueDelay(now))
+	if kind == laneBucket && p.isObjectStalled(s) {
+		stepDeadline = stallTime.Add(max(minStalledTimeout, 2*p.options.BucketWindow.GetPeakLatency()))
 	} else if stepDeadline.Before(s.Deadline) {
 		stepDeadline = s.Deadline
 	}

@@ -27,6 +27,7 @@ type bucketAttempt struct {
 
 // objectQueue is nil for a step whose leader does not name the object.
 type objectQueue struct {
+	id string
 	// waiting is empty unless another step of the object is in flight or in the lane's queue.
 	waiting                     stepHeap
 	inFlightCount, successCount int
@@ -42,8 +43,8 @@ func (p *Pipeline) assignObject(s *Step) {
 	} else if p.objectQueues == nil {
 		p.objectQueues = map[string]*objectQueue{}
 	}
-	s.object = new(objectQueue)
-	p.objectQueues[string(objectID)] = s.object
+	s.object = &objectQueue{id: string(objectID)}
+	p.objectQueues[s.object.id] = s.object
 }
 
 // isObjectFull allows one read of an object that is stalled, or that has had no success while other reads are overdue.

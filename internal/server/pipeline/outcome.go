@@ -62,7 +62,7 @@ func (completer *stepCompleter) CompleteOperation(*router.Operation) {
 		p.notifyRun()
 		return
 	}
-	if p.options.Stalls.recordResult(s); !s.command.isSizeProbe() {
+	if p.recordStall(s); !s.command.isSizeProbe() {
 		p.options.Failures.recordResult(&s.Request, &s.Response)
 	}
 	if s.Request.Kind.IsWrite() && (s.Response.Status == kv.StatusRetry || s.Response.Status == kv.StatusUnknown) {

@@ -45,7 +45,7 @@ type Options struct {
 	UnknownKeys *KeySet
 	// Failures, if set, collects the failures that the steps of later pipelines share.
 	Failures *FailureSet
-	// Stalls, if set, collects the causes of timeouts, for which the steps of later pipelines wait only briefly.
+	// Stalls, if set, collects the ranges and objects that time out, for which the steps of later pipelines wait only briefly.
 	Stalls *StallSet
 	// GetStopDeadline returns zero until the node stops. Steps end by that time; see also IsStopGraceOver.
 	GetStopDeadline func() time.Time

@@ -46,8 +46,7 @@ type runState struct {
 	hasRetriedQueue bool
 	outputState
 	objectState
-	// earlierStalls is Options.Stalls at the start of Run.
-	earlierStalls StallSet
+	earlierStalls earlierStalls
 }
 
 // Run delivers every command. After a stop's grace, those that have not started get StoppingResponse.

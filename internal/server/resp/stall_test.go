@@ -16,7 +16,8 @@ import (
 )
 
 // runDuringOutage passes run a function that sends a pipeline and counts its errors. The bucket is silent for the keys with the
-// prefix "silent", and answers for "cold" after 100 ms. The range from "z" on is unavailable for outageDuration.
+// prefix "silent", of which "silent-many" has an object for each key. It answers for "cold" after 100 ms,
+// and for "slow" after 2 s. The range from "z" on is unavailable for outageDuration.
 func runDuringOutage(t *testing.T, outageDuration time.Duration, run func(sendPipeline func(input string) (errorCount int))) {
 	runWithFakeClock(t, func(t *testing.T, cluster *kvtest.Cluster, clusterRouter *router.Router) {
 		cluster.SplitRange("z", 1)
@@ -25,12 +26,16 @@ func runDuringOutage(t *testing.T, outageDuration time.Duration, run func(sendPi
 			switch key := string(call.Key); {
 			case key >= "z" && call.RangeID != 0 && time.Now().Before(outageEnd):
 				call.Complete(kv.Response{Status: kv.StatusRetry})
-			case !strings.HasPrefix(key, "silent") && !strings.HasPrefix(key, "cold"):
+			case !strings.HasPrefix(key, "silent") && !strings.HasPrefix(key, "cold") && !strings.HasPrefix(key, "slow"):
 				call.Complete(serve())
 			case call.AvoidsBucket:
 				response := kv.NeedsBucketResponse
-				response.ResumeKey = []byte(key[:1])
+				if response.ResumeKey = []byte(key[:2]); strings.HasPrefix(key, "silent-many") {
+					response.ResumeKey = []byte(key)
+				}
 				call.Complete(response)
+			case strings.HasPrefix(key, "slow"):
+				time.AfterFunc(2*time.Second, func() { call.Complete(serve()) })
 			case strings.HasPrefix(key, "cold"):
 				time.AfterFunc(100*time.Millisecond, func() { call.Complete(serve()) })
 			}
@@ -81,4 +86,22 @@ func TestCommandsThatFollowTheRepliesOfATimeoutGetTheirWholeTimeout(t *testing.T
 			}
 		})
 	}
+}
+
+func TestPartsOfAPipelineShareOneTimeoutInABucketOutage(t *testing.T) {
+	runDuringOutage(t, 0, func(sendPipeline func(string) int) {
+		const count = 4 * maxBatchLength
+		startTime := time.Now()
+		if errorCount := sendPipeline(repeatCommands("EXISTS silent-many%d\n", count)); errorCount != count || time.Since(startTime) >= 2*DefaultTimeout {
+			t.Errorf("%d commands failed in %s, expected %d in under %s", errorCount, time.Since(startTime), count, 2*DefaultTimeout)
+		}
+	})
+}
+
+func TestUnreadableObjectFailsNoSlowReadOfALaterPart(t *testing.T) {
+	runDuringOutage(t, 0, func(sendPipeline func(string) int) {
+		if errorCount := sendPipeline("EXISTS silent\n" + repeatCommands("EXISTS hot%d\n", 5000) + repeatCommands("EXISTS slow%d\n", 200)); errorCount != 1 {
+			t.Errorf("%d commands failed, expected 1", errorCount)
+		}
+	})
 }
