@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"bufio"
 	"crypto/tls"
 	"io"
 	"net"
@@ -194,5 +195,24 @@ func TestClosureBehindUnsentInputEndsRetries(t *testing.T) {
 	testcheck.RequireNoError(t, err, connection.(*net.TCPConn).CloseWrite())
 	if reply, _ := io.ReadAll(connection); len(reply) == 0 || reply[0] != '-' {
 		t.Errorf("the replies begin with %.20q, expected an error", reply)
+	}
+}
+
+func TestWriteThatArrivesLateInATimeoutGetsItsOwn(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
+	t.Parallel()
+	const timeout = 6 * time.Second
+	cluster := rpctest.StartCluster(t)
+	endOutage := startOutage(cluster)
+	connection := connectToServer(t.Context(), t, cluster, timeout)
+	_, firstErr := io.WriteString(connection, "SET a 1\n")
+	time.Sleep(timeout * 3 / 4)
+	_, secondErr := io.WriteString(connection, "SET b 1\n")
+	replies := bufio.NewReader(connection)
+	_, readErr := replies.ReadString('\n')
+	testcheck.RequireNoError(t, firstErr, secondErr, readErr)
+	time.AfterFunc(timeout/20, endOutage)
+	if reply, err := replies.ReadString('\n'); reply != "+OK\r\n" {
+		t.Errorf("the second reply is %q with the error %v, expected +OK", reply, err)
 	}
 }

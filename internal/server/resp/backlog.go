@@ -170,6 +170,11 @@ func (c *limitedConnection) readInput(buffer []byte) (count int, _ error) {
 
 func (c *limitedConnection) hasBacklog() bool { return len(c.backlog) > 0 && len(c.backlog[0]) > 0 }
 
+// inspectInput reports whether there is input beyond the session's buffer, and whether any has arrived within maxAge.
+func (c *limitedConnection) inspectInput(maxAge time.Duration) (hasUnreadInput, isClientSending bool) {
+	return c.hasBacklog() || getUnreadSize(c.Conn) > 0, hasRecentInput(c.Conn, maxAge)
+}
+
 func (c *limitedConnection) releaseBacklog() {
 	for len(c.backlog) > 0 {
 		c.releaseChunk()

@@ -50,6 +50,12 @@ func getTimeSinceOutput(connection net.Conn) time.Duration {
 	return 0
 }
 
+// hasRecentInput reports whether the socket has received data within maxAge.
+func hasRecentInput(connection net.Conn, maxAge time.Duration) bool {
+	info := getTCPInfo(connection)
+	return info != nil && time.Duration(info.Last_data_recv)*time.Millisecond < maxAge
+}
+
 // getTCPInfo returns nil unless connection has an open socket.
 func getTCPInfo(connection net.Conn) (info *unix.TCPInfo) {
 	inspectSocket(connection, func(descriptor int) { info, _ = unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO) })

@@ -19,5 +19,8 @@ func getSendCapacity(net.Conn) int { return defaultSendCapacity }
 // getTimeSinceOutput cannot inspect the socket on this system.
 func getTimeSinceOutput(net.Conn) time.Duration { return 0 }
 
+// hasRecentInput cannot inspect the socket on this system.
+func hasRecentInput(net.Conn, time.Duration) bool { return false }
+
 // hasClientTimedOut cannot inspect the socket on this system.
 func (*abandonmentMonitor) hasClientTimedOut(time.Duration) bool { return false }

@@ -108,7 +108,7 @@ func serveConnection(connection *limitedConnection, commands *batch, authenticat
 	commands.checkConnection, commands.Authorize = connection.abandonment.checkRequest, connection.abandonment.checkRequest
 	s := newSession(connection, connection, commands)
 	s.detectPipelineEnd, commands.Output = connection.detectPipelineEnd, sessionOutput{s, connection}
-	s.hasUnreadInput = func() bool { return connection.hasBacklog() || getUnreadSize(connection.Conn) > 0 }
+	s.inspectInput = connection.inspectInput
 	commands.Flush = func() {
 		if s.flushOutput() == nil {
 			connection.readAheadIfStalled()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"strconv"
+	"time"
 
 	"github.com/tidwall/redcon"
 
@@ -51,8 +52,9 @@ type session struct {
 	recorder audit.Recorder
 	// detectPipelineEnd, if set, is limitedConnection.detectPipelineEnd.
 	detectPipelineEnd func(hasUnparsedInput, hasPipelinedWrites bool) (isStream bool)
-	// hasUnreadInput, if set, reports whether the connection has input beyond the reader's buffer.
-	hasUnreadInput func() bool
+	// inspectInput, if set, is limitedConnection.inspectInput. hasOldInput is set while updateStalls keeps the stalls.
+	inspectInput func(maxAge time.Duration) (hasUnreadInput, isClientSending bool)
+	hasOldInput  bool
 
 	name    string
 	isRESP3 bool
@@ -163,10 +165,19 @@ func (s *session) finishReplies(hasPipelinedWrites bool) error {
 	return s.flushOutput()
 }
 
-// updateStalls keeps the causes of timeouts only for input that the client has sent without the last replies.
+// updateStalls keeps the causes of timeouts only for input that has already waited for most of one. The commands of
+// a client that is still sending are younger, and get their own.
 func (s *session) updateStalls() {
 	stalls := s.batch.Stalls
-	if stalls.RemoveExpired(s.batch.Timeout); !stalls.IsEmpty() && len(s.reader.unparsed) == 0 && (s.hasUnreadInput == nil || !s.hasUnreadInput()) {
+	if stalls.RemoveExpired(s.batch.Timeout); stalls.IsEmpty() {
+		s.hasOldInput = false
+		return
+	}
+	hasUnreadInput, isClientSending := false, false
+	if s.inspectInput != nil {
+		hasUnreadInput, isClientSending = s.inspectInput(s.batch.Timeout * 3 / 4)
+	}
+	if s.hasOldInput = (s.hasOldInput || !isClientSending) && (hasUnreadInput || len(s.reader.unparsed) > 0); !s.hasOldInput {
 		*stalls = pipeline.StallSet{}
 	}
 }
