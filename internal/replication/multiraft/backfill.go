@@ -222,7 +222,14 @@ func (s *hostedReplica) receiveBackfill(offer *raftSnapshotOffer) error {
 	}
 	// A disk without room would soon evict the tables again.
 	byteCount := sumTableSizes(offer.Hot.References)
-	if byteCount == 0 || !m.disk.ReserveOptional(byteCount) {
+	if byteCount == 0 {
+		return s.finishBackfill(offer.Backfill, offer, nil)
+	} else if !m.disk.ReserveOptional(byteCount) {
+		if state := s.getState(); state == nil {
+			return errReplicaRemoved
+		} else if err := m.checkOmission(state, &offer.Hot, offer.Backfill.EvictedGenerations); err != nil {
+			return err
+		}
 		return s.finishBackfill(offer.Backfill, offer, nil)
 	}
 	defer m.disk.ReleaseSpace(byteCount)

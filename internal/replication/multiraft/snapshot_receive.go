@@ -131,6 +131,13 @@ func (s *hostedReplica) receiveSnapshot(offer *raftSnapshotOffer) error {
 		return err
 	}
 	defer m.disk.ReleaseSpace(sumTableSizes(hot.References))
+	// A voter's snapshot removes no other member, and a backfill makes this check itself.
+	if member, _ := offer.State.Descriptor.FindReplica(offer.To); member.Role == keyspace.RoleLearner &&
+		!hot.NeedsBackfill && len(hot.References) < len(offer.Hot.References) {
+		if err := m.checkOmission(offer.State, &offer.Hot, hot.EvictedGenerations); err != nil {
+			return err
+		}
+	}
 	if offer.base = s.planRetention(offer, hot); offer.base != nil {
 		defer offer.base.version.Release()
 		// Tables that have deleted keys are rewritten.
