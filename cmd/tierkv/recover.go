@@ -151,6 +151,8 @@ Without --all, the command refuses if a range lacks a majority because of other 
 	flags := addRecoveryFlags(command)
 	selectsAll := command.Flags().Bool("all", false, "rebuild every range without a majority")
 	acceptsLoss := command.Flags().Bool("accept-data-loss", false, "confirm that the nodes are permanently lost")
+	acceptsUnverified := command.Flags().Bool("accept-unverified-copies", false,
+		"replace damaged objects by hot copies of release 0.4, which may lack writes or hold deleted keys")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		var rangeIDs []keyspace.RangeID
 		for _, argument := range arguments {
@@ -167,6 +169,7 @@ Without --all, the command refuses if a range lacks a majority because of other 
 			return newUsageError("--accept-data-loss is required; --dry-run prints what would be lost")
 		}
 		return flags.runRecovery(command, func(client recovery.Client) error {
+			client.AcceptsUnverifiedCopies = *acceptsUnverified
 			return client.RecoverRanges(rangeIDs)
 		})
 	}

@@ -27,6 +27,8 @@ type Choices struct {
 	// InspectedPointID is the point for which the choices were made, and is set by RecoverRanges. That a lost range does not
 	// answer a later cycle needs no further choice.
 	InspectedPointID *keyspace.GCEpoch `cbor:"3,keyasint,omitzero"`
+	// AcceptsUnverifiedCopies lets hot tables of release 0.4 replace a damaged table, unless they are known to differ from the bucket.
+	AcceptsUnverifiedCopies bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Client runs the recovery commands.

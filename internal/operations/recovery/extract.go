@@ -53,7 +53,7 @@ func (s *service) serveExtractPiece(request extractRequest) (extracted extractio
 	err = s.visitSourceParts(request, func(part sourcePart) error {
 		span := part.entry.Span
 		extracted.Horizon = part.tail.horizon
-		from, err := s.chooseSources(part)
+		from, err := s.chooseTrustedSources(part, request.Choices)
 		if err == nil {
 			err = from.resolveUncertainKeys(part, request.Choices.UncertainKeys)
 		}
@@ -118,7 +118,7 @@ func (s *service) visitSourceParts(request extractRequest, visit func(sourcePart
 	if err != nil {
 		return err
 	}
-	part := sourcePart{applied: capture.View.IncludeUnverified(), tail: tail, pointID: pointID, keyGroups: s.Host.GetSystemState().KeyGroups}
+	part := sourcePart{applied: capture.View, tail: tail, pointID: pointID, keyGroups: s.Host.GetSystemState().KeyGroups}
 	if part.isWholeSpanMarked, err = s.isWholeSpanMarked(entry, capture.View.State, pointID); err != nil {
 		return err
 	}
@@ -242,12 +242,36 @@ func (from *sources) openHotWrites(tail *logTail, span keyspace.Span) table.Iter
 	return table.Merge(table.Forward, writes...)
 }
 
+// chooseTrustedSources is chooseSources, which takes unverified tables as evicted, since they may lack writes or hold
+// deleted keys. If they are the last copies of a damaged table, the operator must choose between them and the loss (I15).
+func (s *service) chooseTrustedSources(part sourcePart, choices Choices) (sources, error) {
+	from, err := s.chooseSources(part)
+	if err != nil || part.applied.UnverifiedGenerations.CountSpans() == 0 {
+		return from, err
+	}
+	part.applied = part.applied.IncludeUnverified()
+	damage, err := s.findDamagedCopy(part.applied, part.state.OpenGeneration, from.cold.Manifest.Clip(part.entry.Span))
+	switch {
+	case damage == nil:
+		return from, err
+	case choices.AcceptsUnverifiedCopies && !part.applied.DiffersFromBucket:
+		return s.chooseSources(part)
+	case choices.AcceptsMissingObjects:
+		return from, nil
+	case part.applied.DiffersFromBucket:
+		return from, fmt.Errorf("%w; the hot copies on node %d differ from the bucket. Restore the object, or use --accept-missing-objects, "+
+			"after which reads of its keys fail", damage, s.NodeID)
+	}
+	return from, fmt.Errorf("%w; the hot copies on node %d are from release 0.4 and may lack writes. Restore the object, use them with "+
+		"--accept-unverified-copies, or discard them with --accept-missing-objects", damage, s.NodeID)
+}
+
 // chooseSources builds on the part's state or on its point.
 // The objects that only the state names are safe from collection only if the point does not follow it.
 func (s *service) chooseSources(part sourcePart) (sources, error) {
 	applied, state, tail, entry, point := part.applied, part.state, part.tail, part.entry, part.point
 	view := applied
-	view.State, view.Hot = state, applied.Hot.AttachFloors(state.GenerationFloors)
+	view.ReplaceState(state)
 	own := sources{cold: recoverypoint.NewContent(state).ClipToSpan(entry.Span), view: &view}
 	// A deposed leader can append a later epoch to a log that lacks the point's entry.
 	hasPointEpoch := applied.State.GCEpoch >= entry.Epoch || state.GCEpoch >= entry.Epoch && tail.hasPointEntry ||

@@ -43,7 +43,7 @@ func (s *service) serveInspectPiece(request inspectRequest) (found inspection, _
 		if !shouldCheckObjects && len(part.listUncertainSpans(true)) == 0 {
 			return nil
 		}
-		from, err := s.chooseSources(part)
+		from, err := s.chooseTrustedSources(part, request.Choices)
 		if err != nil {
 			return err
 		}

@@ -76,7 +76,7 @@ func (m *missedChanges) hideWrites(spans []keyspace.Span) {
 func (m missedChanges) hideExpiredWrites(view replica.View) replica.View {
 	state := *view.State
 	state.GenerationFloors = raiseNumbers(state.GenerationFloors, m.floors)
-	view.State, view.Hot = &state, view.Hot.AttachFloors(state.GenerationFloors)
+	view.ReplaceState(&state)
 	return view
 }
 

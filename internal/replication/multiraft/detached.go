@@ -231,12 +231,15 @@ func (m *Manager) CaptureDetachedCopies(span keyspace.Span) (captures []replica.
 	defer m.detached.mutex.Unlock()
 	for _, detached := range m.detached.listCopies() {
 		if state := detached.State; state.Descriptor.Span.Overlaps(span) {
-			hot := detached.version.Acquire().AttachDeletions(detached.Hot.Deletions).AttachFloors(state.GenerationFloors)
+			record := detached.Hot
+			record.DistrustEarlierRelease(state)
+			view := replica.View{State: state, Hot: detached.version.Acquire().AttachDeletions(record.Deletions), EvictedGenerations: record.EvictedGenerations}
+			view.HideUnverified(record.UnverifiedGenerations, record.DiffersFromBucket)
 			captures = append(captures, replica.Capture{
 				Checkpoint: replica.Checkpoint{
 					RangeID: state.Descriptor.ID, State: state, Applied: detached.Applied, Deduplication: detached.Deduplication, Entries: detached.entries,
 				},
-				View: replica.View{State: state, Hot: hot, EvictedGenerations: detached.Hot.EvictedGenerations},
+				View: view,
 			})
 		}
 	}

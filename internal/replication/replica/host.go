@@ -190,7 +190,8 @@ type View struct {
 	// DiffersFromBucket is as in HotTier.
 	DiffersFromBucket bool
 	// storedEvictions is HotTier.EvictedGenerations, if there are UnverifiedGenerations.
-	storedEvictions deletion.Map
+	storedEvictions    deletion.Map
+	includesUnverified bool
 	// Applied and TermStarts are as in Checkpoint.
 	Applied    consensus.Position
 	TermStarts []consensus.Position

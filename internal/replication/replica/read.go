@@ -149,14 +149,6 @@ func (r *Replica) AcquireTables() View {
 	if r.state == nil {
 		return view
 	}
-	floors := r.state.GenerationFloors
-	if unverified := r.hot.UnverifiedGenerations; unverified.CountSpans() > 0 {
-		view.UnverifiedGenerations, view.DiffersFromBucket, view.storedEvictions = unverified, r.hot.DiffersFromBucket, view.EvictedGenerations
-		view.EvictedGenerations = view.EvictedGenerations.RaiseAll(unverified)
-		for span, generation := range unverified.ListSpans() {
-			floors = floors.RaiseSpan(span, generation+1)
-		}
-	}
-	view.Hot = view.Hot.AttachFloors(floors)
+	view.HideUnverified(r.hot.UnverifiedGenerations, r.hot.DiffersFromBucket)
 	return view
 }

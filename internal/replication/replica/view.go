@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/storage/deletion"
 	"github.com/curlew-grid/tierkv/internal/storage/manifest"
 	"github.com/curlew-grid/tierkv/internal/storage/table"
@@ -41,10 +42,31 @@ func (v *View) SelectEvictedRuns() manifest.Manifest {
 	return selected
 }
 
+// HideUnverified completes a new view with the fields of the same names in HotTier, and attaches its floors.
+func (v *View) HideUnverified(unverified deletion.Map, differsFromBucket bool) {
+	if unverified.CountSpans() > 0 {
+		v.UnverifiedGenerations, v.DiffersFromBucket, v.storedEvictions = unverified, differsFromBucket, v.EvictedGenerations
+		v.EvictedGenerations = v.EvictedGenerations.RaiseAll(unverified)
+	}
+	v.ReplaceState(v.State)
+}
+
+// ReplaceState makes the view's reads respect the floors of state. Unverified tables stay hidden, unless IncludeUnverified has added them.
+func (v *View) ReplaceState(state *rangestate.State) {
+	floors := state.GenerationFloors
+	if !v.includesUnverified && v.UnverifiedGenerations.CountSpans() > 0 {
+		for span, generation := range v.UnverifiedGenerations.ListSpans() {
+			floors = floors.RaiseSpan(span, generation+1)
+		}
+	}
+	v.State, v.Hot = state, v.Hot.AttachFloors(floors)
+}
+
 // IncludeUnverified returns the view with the tables of its UnverifiedGenerations, which may lack writes or hold deleted keys.
 func (v View) IncludeUnverified() View {
 	if v.UnverifiedGenerations.CountSpans() > 0 {
 		v.Hot, v.EvictedGenerations = v.Hot.DetachFloors().AttachFloors(v.State.GenerationFloors), v.storedEvictions
+		v.includesUnverified = true
 	}
 	return v
 }
