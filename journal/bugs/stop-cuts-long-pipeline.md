@@ -9,7 +9,9 @@
 **Fix.** A pipeline gets a reply for every command. Commands start for 15 s, and later ones get `-UNAVAILABLE`, which has no effect and which neither library retries. From 22 s, a value for which the socket has no space is replaced by that error, so that a slow reader reaches the end.
 The node waits for the rest of an incomplete command, and for 1.5 s after the last input of a client that has pipelined writes.
 
-A client that multiplexes callers never pauses, and would get errors where a resend succeeds. So from 12 s a node that has kept up with its client reads ahead without replying. If the input ends, it runs all of it and closes. Otherwise it closes at 14 s, without running it.
+A client that multiplexes callers never pauses, and would get errors where a resend succeeds. So from 12 s the node reads ahead without replying. If the input ends, it runs all of it and closes. If it still arrives at 14 s, with its pauses at the ends of lines, the node closes without running it. A pipeline on a slow link pauses anywhere, and continues.
+
+**A wrong first version** read ahead only if most batches had ended with the input. A model-run check streamed 2 MB/s with 10 ms between nodes, which it took for a pipeline, and got errors for 15 s.
 
 **Rejected.** A hold of several seconds exceeds the default read timeouts of Jedis (2 s) and go-redis (3 s), whose resend is the same bug. Refusing input that follows the last reply gives an error to every busy client of a rolling restart.
 

@@ -31,8 +31,8 @@ type stopState struct {
 	stopTime time.Time
 	// hasPipelineEnded is set once the client has sent nothing although a reply was outstanding.
 	hasPipelineEnded, hasPipelinedWrites bool
-	// streamScore is the number of batches since the stop after which the node had caught up with the client, minus that of the others.
-	streamScore int
+	// isLinkSaturated is set once detectStream has found a pipeline that is still arriving.
+	isLinkSaturated bool
 }
 
 // getStopTime requires that ctx has ended.
@@ -120,16 +120,11 @@ func (c *limitedConnection) detectPipelineEnd(hasUnparsedInput, hasPipelinedWrit
 	if c.hasPipelinedWrites = c.hasPipelinedWrites || hasPipelinedWrites; c.ctx.Err() == nil || c.hasPipelineEnded || !c.canReadAtStop() {
 		return false
 	}
-	if hasUnparsedInput || c.hasBacklog() || getUnreadSize(c.Conn) >= backlogChunkSize {
-		c.streamScore--
-	} else {
-		c.streamScore++
+	if time.Until(c.getStopGraceEnd()) <= c.shutdownTimeout*3/10 && !c.isLinkSaturated && c.backlogBudget != nil && c.isAuthenticated() {
+		isStream = c.detectStream()
 	}
-	remaining := time.Until(c.getStopGraceEnd())
-	if c.streamScore > 0 && remaining > 0 && remaining <= c.shutdownTimeout*3/10 && c.backlogBudget != nil && c.isAuthenticated() {
-		return c.detectStream()
-	} else if hasUnparsedInput || c.hasBacklog() {
-		return false
+	if isStream || c.hasPipelineEnded || hasUnparsedInput || c.hasBacklog() {
+		return isStream
 	}
 	buffer := make([]byte, readBufferSize)
 	count, _ := c.readAtStop(buffer, c.getPauseTimeout())
@@ -142,25 +137,35 @@ func (c *limitedConnection) detectPipelineEnd(hasUnparsedInput, hasPipelinedWrit
 }
 
 // detectStream reads ahead without a reply. A client that multiplexes callers then runs out of commands, and those in the backlog are its last.
-// It reports true, and discards the backlog, if the client still sends when they could no longer start or there is no memory for them.
+// It reports true, and discards the backlog, if input keeps arriving with its pauses between commands. Those of a pipeline on a slow link are anywhere.
 func (c *limitedConnection) detectStream() bool {
-	endTime, pauseTimeout := c.getStopGraceEnd().Add(-c.shutdownTimeout/10), stopInputTimeout
+	endTime, pauseTimeout := time.Now().Add(c.shutdownTimeout/5), stopInputTimeout
 	if c.hasPipelinedWrites {
 		pauseTimeout = maxPipelinePause
 	}
+	// boundaryExcess is the time of the waits after the end of a line, minus that of the others.
+	var boundaryExcess time.Duration
+	var waitSign int
 	read := func(buffer []byte) (int, error) {
-		return c.readAtStop(buffer, max(stopInputTimeout, min(pauseTimeout, time.Until(endTime))))
+		startTime := time.Now()
+		count, err := c.readAtStop(buffer, max(stopInputTimeout, min(pauseTimeout, time.Until(endTime))))
+		if boundaryExcess += time.Duration(waitSign) * time.Since(startTime); count > 0 && buffer[count-1] == '\n' {
+			waitSign = 1
+		} else {
+			waitSign = -1
+		}
+		return count, err
 	}
-	for {
-		err := c.readIntoBacklog(read, c.tryReserveChunk)
-		if err != nil && !errors.Is(err, errBacklogFull) {
-			c.hasPipelineEnded = true
+	for time.Now().Before(endTime) {
+		if err := c.readIntoBacklog(read, c.tryReserveChunk); err != nil {
+			// Without memory, the next batch tries again.
+			c.hasPipelineEnded = !errors.Is(err, errBacklogFull)
 			return false
-		} else if err != nil || time.Now().After(endTime) {
-			break
 		}
 	}
-	c.hasDiscardedInput = true
-	c.releaseBacklog()
-	return true
+	if c.isLinkSaturated = boundaryExcess < 0; !c.isLinkSaturated {
+		c.hasDiscardedInput = true
+		c.releaseBacklog()
+	}
+	return !c.isLinkSaturated
 }

@@ -111,17 +111,19 @@ func TestStopRefusesTheCommandsOfAPipelineThatOutlastsItsGrace(t *testing.T) {
 
 // Such a client handles each reply by itself, so it resends only the commands that had no effect.
 func TestStopGivesAStreamingClientNoError(t *testing.T) {
-	for _, maxPendingCount := range []int{5, 1 << 20} {
+	for _, test := range []struct{ maxPendingCount, burstLength int }{{5, 1}, {1 << 20, 1}, {1 << 20, 2 * maxBatchLength}} {
 		var replies []string
 		executedCount := runClientAtStop(t, func(connection net.Conn) {
-			pending := make(chan struct{}, maxPendingCount)
+			pending := make(chan struct{}, test.maxPendingCount)
 			var sender sync.WaitGroup
 			defer sender.Wait()
 			sender.Go(func() {
 				for index, err := 0, error(nil); err == nil; index++ {
-					pending <- struct{}{}
-					_, err = fmt.Fprintf(connection, "SET k%d 1\n", index)
-					time.Sleep(stopWriteDuration * 3 / 2)
+					for range test.burstLength {
+						pending <- struct{}{}
+					}
+					_, err = io.WriteString(connection, repeatCommands(fmt.Sprint("SET k", index, "-%d 1\n"), test.burstLength))
+					time.Sleep(stopWriteDuration*3/2 + time.Duration(test.burstLength)*100*time.Microsecond)
 				}
 			})
 			for lines := bufio.NewScanner(connection); lines.Scan(); <-pending {
@@ -132,7 +134,7 @@ func TestStopGivesAStreamingClientNoError(t *testing.T) {
 			}
 		})
 		if !slices.Equal(replies, slices.Repeat([]string{okReply}, executedCount)) {
-			t.Errorf("with %d pending commands, %d writes were executed, with %d replies %q", maxPendingCount, executedCount, len(replies), slices.Compact(replies))
+			t.Errorf("%+v: %d writes were executed, with %d replies %q", test, executedCount, len(replies), slices.Compact(replies))
 		}
 	}
 }
