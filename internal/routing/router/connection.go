@@ -233,7 +233,7 @@ func (c *connection) drainIntake() {
 	for chunk := range slices.Chunk(added, prefetchCount) {
 		prefetchOperations(chunk)
 		for _, operation := range chunk {
-			if c.recordDeadline(operation); operation.attempts.hasPriority() {
+			if c.recordDeadline(operation); operation.attempts.hasPriority() && !operation.resumeRenewal() {
 				prioritized.addOperation(operation)
 			} else {
 				c.queued.addOperation(operation)

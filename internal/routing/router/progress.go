@@ -78,6 +78,16 @@ func (r *DeadlineRenewal) ComputeDeadline(resultTime time.Time) time.Time {
 	return deadline
 }
 
+// resumeRenewal reports whether the operation is a write with a Renewal that was never sent, and then forgets its failures.
+// A short outage would otherwise end the renewals of a whole backlog.
+func (o *Operation) resumeRenewal() bool {
+	if o.Renewal == nil || o.Request.ID != (kv.OperationID{}) || !o.Request.Kind.IsWrite() {
+		return false
+	}
+	o.attempts.firstFailureTime = time.Time{}
+	return true
+}
+
 // renewDeadline applies Operation.Renewal to a queued operation. It requires the mutex.
 func (c *connection) renewDeadline(operation *Operation) {
 	if class := operation.getClass(); operation.Renewal != nil && !operation.attempts.hasPriority() && c.throttles[class].isExempt(operation, c.tick) {

@@ -1,9 +1,10 @@
 package router
 
 import (
+	"slices"
+
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/platform/memorybudget"
-	"slices"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 // bufferedLink delivers one byte of requests per microsecond, and has unlimited buffers.
 type bufferedLink struct {
 	*simulatedFixture
-	idleTime time.Time
-	maxDelay time.Duration
+	idleTime, stallEndTime time.Time
+	maxDelay               time.Duration
 }
 
 type bufferedStream struct {
@@ -28,13 +28,13 @@ func (l *bufferedLink) Dial(address string) (Stream, error) {
 
 func (s *bufferedStream) Send(frame []byte) error {
 	l, copied := s.link, append([]byte(nil), frame...)
-	delay := max(0, l.idleTime.Sub(l.Now())) + time.Duration(len(frame))*time.Microsecond
+	delay := max(0, l.idleTime.Sub(l.Now()), l.stallEndTime.Sub(l.Now())) + time.Duration(len(frame))*time.Microsecond
 	l.idleTime, l.maxDelay = l.Now().Add(delay), max(l.maxDelay, delay)
 	l.runAfter(delay, func() { _ = s.Stream.Send(copied) })
 	return nil
 }
 
-func (f *simulatedFixture) startLargePuts(prefix string, putCount int) *putResults {
+func (f *simulatedFixture) startLargePuts(prefix string, putCount int, timeout time.Duration) *putResults {
 	results := &putResults{pendingCount: putCount, statusCounts: map[kv.Status]int{}}
 	completer := CompleterFunc(func(operation *Operation) {
 		results.pendingCount--
@@ -45,7 +45,7 @@ func (f *simulatedFixture) startLargePuts(prefix string, putCount int) *putResul
 		for offset := range value {
 			value[offset] = byte(f.Random().Uint32())
 		}
-		f.router.Submit(&Operation{Request: newPut(fmt.Sprint(prefix, index), string(value)), Deadline: f.Now().Add(time.Minute), Completer: completer})
+		f.router.Submit(&Operation{Request: newPut(fmt.Sprint(prefix, index), string(value)), Deadline: f.Now().Add(timeout), Renewal: &DeadlineRenewal{Timeout: timeout}, Completer: completer})
 	}
 	return results
 }
@@ -56,10 +56,25 @@ func TestSlowLinkStaysBusyWithShortQueue(t *testing.T) {
 		link := &bufferedLink{simulatedFixture: f}
 		f.router = New(Options{Scheduler: f.Process, Dialer: link, Endpoints: f.addresses[:1]})
 		f.requireStatus(newGet("k"), kv.StatusNotFound)
-		startTime, results := f.Now(), f.startLargePuts("k", putCount)
+		startTime, results := f.Now(), f.startLargePuts("k", putCount, time.Minute)
 		f.waitForResults(results)
 		if duration := f.Now().Sub(startTime); results.statusCounts[kv.StatusOK] != putCount || link.maxDelay > 2500*time.Millisecond || duration > 22*time.Second {
 			t.Errorf("results %v after %s, with a delay of up to %s; expected only successes within 22s, and at most 2.5s", results.statusCounts, duration, link.maxDelay)
+		}
+	})
+}
+
+func TestBacklogOutlastsStallOfSlowLink(t *testing.T) {
+	const putCount, timeout = 20_000, 10 * time.Second
+	runSimulated(t, func(f *simulatedFixture) {
+		link := &bufferedLink{simulatedFixture: f}
+		f.router = New(Options{Scheduler: f.Process, Dialer: link, Endpoints: f.addresses[:1]})
+		f.requireStatus(newGet("k"), kv.StatusNotFound)
+		results := f.startLargePuts("k", putCount, timeout)
+		f.Sleep(2 * time.Second)
+		link.stallEndTime = f.Now().Add(1500 * time.Millisecond)
+		if f.waitForResults(results); results.statusCounts[kv.StatusOK] != putCount {
+			t.Errorf("results %v, expected only successes", results.statusCounts)
 		}
 	})
 }
@@ -73,7 +88,7 @@ func TestUnansweredLargeWritesLeaveTransitWindow(t *testing.T) {
 				call.Complete(serve())
 			}
 		})
-		f.startLargePuts("a", 4000)
+		f.startLargePuts("a", 4000, time.Minute)
 		if duration := f.requireStatus(newPut("z", "v"), kv.StatusOK); duration > 250*time.Millisecond {
 			t.Errorf("the put took %s, expected at most 250 ms", duration)
 		}
