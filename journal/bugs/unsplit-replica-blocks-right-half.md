@@ -22,7 +22,10 @@ The wrong guess was that the replica had to make way. Replicas share no storage 
 
 **Cost.** It needs cluster version 5, since release 0.4 stops at a split whose child has data. After an undetected rollback that erased the split, a left half that was leaderless at the installation can serve beside the lost child, as it already can beside a child that has a majority without this node.
 
+**A bug of the first fix.** A model-run test let an enclosing replica catch up through 60 splits and 50 MiB of writes. Each dropped child's copy held the whole remaining log, which took the node to 2.4 GiB of disk and memory at limits of 512 MiB.
+A copy now ends with its split, since later entries concern only the parent's keys.
+
 **Still open.** If the node also missed the commit of a merge, its frozen right replica lies inside the offered span or has the same start. The left replica needs it to apply that merge, and the index has one replica for each start (`TestKnownIssueUnmergedReplicaBlocksRightHalf`).
 
-**Tests.** `TestRightHalfServesBesideUnsplitReplica`, `TestEnclosingReplicaKeepsLastCopyOfDroppedChild` and `TestUnsplitReplicaEnclosesNoRangeBeforeFinalization` in internal/operations/recovery.
+**Tests.** `TestRightHalfServesBesideUnsplitReplica`, `TestCopyOfDroppedChildEndsWithItsSplit`, `TestEnclosingReplicaKeepsLastCopyOfDroppedChild` and `TestUnsplitReplicaEnclosesNoRangeBeforeFinalization` in internal/operations/recovery.
 The simulator seldom meets the condition, so 600 seeds from 510000 ran on a build that encloses at every offer. All passed, with over 500 such installations and over 50 dropped children.

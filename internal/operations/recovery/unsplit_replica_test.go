@@ -11,6 +11,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/operations/recovery"
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
@@ -102,6 +103,42 @@ func TestEnclosingReplicaKeepsLastCopyOfDroppedChild(t *testing.T) {
 		c.StartNode(c.Nodes[4])
 		c.RequireContents()
 		c.WaitUntil("the detached copy is removed", func() bool { return countDetachedCopies(survivor) == 0 })
+	})
+}
+
+// A restarted leader would send a snapshot instead of its log, so this one only pauses.
+func TestCopyOfDroppedChildEndsWithItsSplit(t *testing.T) {
+	nodetest.Run(t, newRangeOptions(6), func(c *nodetest.Cluster) {
+		leftVoter, survivor := c.Nodes[1], c.Nodes[2]
+		moveRange(c, keyspace.SystemKey, c.Nodes[3:]...)
+		moveRange(c, "a", c.Nodes[:3]...)
+		c.PutValue("value", "a", "n")
+		_, err := router.CallRange(c.Router, nodeapi.TransferLeadership, "a", nodeapi.TransferRequest{NodeID: leftVoter.GetNodeID()}, c.GetDeadline())
+		c.RequireNoError(err)
+		c.Sleep(time.Second)
+		reconnect := c.DisconnectNode(survivor)
+		c.PauseNode(survivor)
+		c.SplitAt("m")
+		c.SplitAt("t")
+		moveRange(c, "u", c.Nodes[3], c.Nodes[0], survivor)
+		moveRange(c, "n", c.Nodes[0], c.Nodes[4], c.Nodes[5])
+		c.PutValue("after the split", "b", "c")
+		killNodes(c, c.Nodes[0], survivor, c.Nodes[4])
+		c.PauseNode(leftVoter)
+		reconnect()
+		c.StartNode(survivor)
+		c.PutValue("later", "u")
+		c.ResumeNode(leftVoter)
+		c.PutValue("later", "a")
+		captures := survivor.GetHost().(recovery.Replicas).CaptureDetachedCopies(keyspace.UserSpan)
+		for _, capture := range captures {
+			capture.View.Release()
+		}
+		if len(captures) != 1 {
+			t.Fatalf("the survivor has %d detached copies, expected 1", len(captures))
+		} else if entryCount := len(captures[0].Checkpoint.Entries); entryCount != 1 {
+			t.Errorf("the detached copy has %d entries, expected only the split", entryCount)
+		}
 	})
 }
 

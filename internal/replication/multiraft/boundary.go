@@ -69,8 +69,8 @@ func (s *hostedReplica) tryBoundaryChange(change *replica.BoundaryChange) error 
 	// The snapshot that makes a replica enclosing holds its checkpoint lock.
 	dropsChild := change.Result.Child != nil && m.spans.isEnclosing(s)
 	if dropsChild {
-		// The replicas inside its span need not hold all keys of the child (I15).
-		if err := m.detachCopy(s.rangeID); err != nil {
+		// The replicas inside its span need not hold all keys of the child (I15). No later entry concerns those keys.
+		if err := m.detachCopy(s.rangeID, change.Position.Index); err != nil {
 			return err
 		}
 	}

@@ -85,8 +85,9 @@ func (d *detachedCopies) listCopies() []*detachedCopy {
 	})
 }
 
-// detachCopy durably stores a copy of a replica. It shares the replica's tables, and omits those that are uploaded.
-func (m *Manager) detachCopy(rangeID keyspace.RangeID) error {
+// detachCopy durably stores a copy of a replica. It shares the replica's tables, and omits those that are uploaded
+// and the log after lastIndex.
+func (m *Manager) detachCopy(rangeID keyspace.RangeID, lastIndex keyspace.LogIndex) error {
 	m.detached.mutex.Lock()
 	defer m.detached.mutex.Unlock()
 	capture, isFound := m.CaptureReplica(rangeID)
@@ -96,8 +97,12 @@ func (m *Manager) detachCopy(rangeID keyspace.RangeID) error {
 	defer capture.View.Release()
 	saved := &capture.Checkpoint
 	key := fmt.Sprintf("%s%d-%d", detachedPrefix, rangeID, saved.State.Descriptor.Epoch)
+	entries := saved.Entries
+	if count := slices.IndexFunc(entries, func(entry consensus.Entry) bool { return entry.Index > lastIndex }); count >= 0 {
+		entries = entries[:count]
+	}
 	record := detachedRecord{
-		State: saved.State, Applied: saved.Applied, Deduplication: saved.Deduplication, Entries: consensus.AppendEntries(nil, saved.Entries),
+		State: saved.State, Applied: saved.Applied, Deduplication: saved.Deduplication, Entries: consensus.AppendEntries(nil, entries),
 	}
 	previous := m.detached.byKey[key]
 	if previous != nil && previous.Applied == record.Applied && bytes.Equal(previous.Entries, record.Entries) {

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
@@ -63,7 +64,7 @@ func (s *hostedReplica) checkDisposable(successors ...keyspace.Span) error {
 		}
 	})
 	if isNeeded && len(otherSpans) > 0 {
-		return s.worker.manager.detachCopy(s.rangeID)
+		return s.worker.manager.detachCopy(s.rangeID, math.MaxUint64)
 	}
 	for _, span := range otherSpans {
 		if err := s.worker.manager.checkServed(span); err != nil {
