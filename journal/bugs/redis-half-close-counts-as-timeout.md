@@ -11,7 +11,7 @@ Found by a model-run check of the [detection of timeouts](redis-retry-overwrites
 **Considered again.**
 - The segments of this loader equal those of a [client that keeps sending until it times out](redis-timeout-hidden-by-later-input.md). Any rule on input alone that runs the first also runs the second's late writes.
 - Sending the first byte of `+OK` early, and waiting for its acknowledgement: a proxy acknowledges that too, and a write that then fails could only close the connection.
-- Refusing one write, and taking the absence of a reset for an open socket: a proxy's write to its closed client succeeds, and it notices the reset only at its next write.
+- Refusing one write, and taking the absence of a reset for an open socket: a proxy's write to its closed client succeeds, and it notices the reset only at its next write. In an experiment on loopback, one ordinary or urgent byte told `close` from `shutdown` on a direct connection. Through a proxy that forwards half-closes, both left the socket in `CLOSE_WAIT` after 600 ms.
 - Running the write only if its key is unchanged since the command arrived would be right for both kinds of client. But keys have no write time, and deletions leave none, so it needs new stored state on the path of every put.
 
 The refused writes have no effect and get an error, whereas a late write silently overwrites a newer value.
