@@ -58,7 +58,7 @@ func watchMemorySize(ctx context.Context, initialLimit int64, getMemorySize func
 	for currentLimit := initialLimit; ctx.Err() == nil; time.Sleep(heapCheckInterval) {
 		limit := min(initialLimit, max(getMemorySize()/100*usableMemoryPercent, minMemoryLimit))
 		if limit != currentLimit {
-			logger.Warn("the cgroup's memory limit has changed; requests, caches and memtables follow it, but the limits on connections only after a restart",
+			logger.Warn("the cgroup's memory limit has changed; requests, caches, memtables and new connections follow it",
 				"limit", formatSize(limit), "initial_limit", formatSize(initialLimit))
 			setLimit(limit)
 			currentLimit = limit

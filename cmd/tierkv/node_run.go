@@ -22,6 +22,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/cluster/ownership"
 	"github.com/curlew-grid/tierkv/internal/platform/certificate"
+	"github.com/curlew-grid/tierkv/internal/platform/memorybudget"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/parallelism"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
@@ -62,11 +63,11 @@ func runNode(ctx context.Context, options *nodeOptions, log *nodeLog) error {
 	if options.node.MemoryLimit, err = fitMemoryLimit(options.node.MemoryLimit, measureMemory(), logger); err != nil {
 		return err
 	}
-	listeners, err := openNodeListeners(options, certificates)
+	memoryBudget := startHeapManager(ctx, options.node.MemoryLimit)
+	listeners, err := openNodeListeners(options, certificates, memoryBudget)
 	if err != nil {
 		return err
 	}
-	memoryBudget := startHeapManager(ctx, options.node.MemoryLimit)
 	go parallelism.RunGovernor(ctx)
 	go watchMemorySize(ctx, options.node.MemoryLimit, measureMemory, applyMemoryLimit, logger)
 	disk, err := vfs.OpenOS(options.dataDirectory)
@@ -164,7 +165,7 @@ func locateDirectory(directory string) (string, error) {
 }
 
 // openNodeListeners returns TLS listeners unless certificates is nil.
-func openNodeListeners(options *nodeOptions, certificates *certificate.Source) (listeners nodeListeners, _ error) {
+func openNodeListeners(options *nodeOptions, certificates *certificate.Source, memoryBudget *memorybudget.Budget) (listeners nodeListeners, _ error) {
 	listeners.hasTLS = certificates != nil
 	listenFlagName := "--listen-address"
 	if options.listenAddress == options.node.Address {
@@ -204,7 +205,7 @@ func openNodeListeners(options *nodeOptions, certificates *certificate.Source) (
 		}
 		maxCount := min(fileLimit.Cur/current.fileDivisor, server.MaxConnectionCount)
 		if current.listener == &listeners.node {
-			*current.listener = server.LimitNodeConnections(socket, int(maxCount), options.node.MemoryLimit)
+			*current.listener = server.LimitNodeConnections(socket, int(maxCount), options.node.MemoryLimit, memoryBudget)
 		} else {
 			*current.listener = server.LimitConnections(socket, int(maxCount))
 		}

@@ -154,11 +154,16 @@ func (s *GRPC) serveStreamUntilDrained(service any, stream grpc.ServerStream, _ 
 	if input, isCounted := stream.Context().Value(streamInputKey{}).(*streamInput); isCounted {
 		stream = &budgetedStream{ServerStream: stream, input: input}
 	}
+	// The messages of any stream but a router's count until it ends.
+	call, _ := stream.Context().Value(writeCallKey{}).(*writeCall)
+	call = cmp.Or(call, new(writeCall))
 	result := make(chan error, 1)
 	go func() { result <- handle(service, stream) }()
 	select {
 	case err := <-result:
 		return shortenError(err)
+	case <-call.refused:
+		return call.getRefusal()
 	case <-s.streamsEnded:
 		return status.Error(codes.Unavailable, "the node is stopping")
 	}

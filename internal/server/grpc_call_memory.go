@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
-	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
 	"github.com/curlew-grid/tierkv/internal/platform/memorybudget"
 )
 
@@ -38,7 +37,7 @@ const (
 
 func getCallKind(method string) callKind {
 	switch {
-	case slices.Contains(writeMethods, method) || method == tierkvv1.KV_DeleteRange_FullMethodName:
+	case slices.Contains(writeMethods, method):
 		return callWrite
 	case overloadErrors[method] != nil:
 		return callRead

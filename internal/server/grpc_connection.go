@@ -99,11 +99,13 @@ func (a connectionAcceptor) ServerHandshake(accepted net.Conn) (net.Conn, creden
 	if a.needsTLS && (connection.tlsState == nil || !connection.tlsState.HandshakeComplete) {
 		return nil, nil, errors.New("the connection has not completed a TLS handshake")
 	}
-	connection.writes = writeAccount{budget: a.writeBudget, calls: map[uint32]*writeCall{}}
-	connection.batchGets = writeAccount{budget: a.batchGetBudget, calls: map[uint32]*writeCall{}}
+	connection.writes = writeAccount{budget: a.writeBudget, refusals: &connection.refusals, calls: map[uint32]*writeCall{}}
+	connection.batchGets = writeAccount{budget: a.batchGetBudget, refusals: &connection.refusals, calls: map[uint32]*writeCall{}}
 	connection.frames = newFrameReader(accepted, func(streamID uint32, size int) {
 		connection.writes.recordData(streamID, size)
-		connection.batchGets.recordData(streamID, size)
+		if connection.batchGets.recordData(streamID, size); size > maxUnrefusedSize {
+			connection.refusals.waitUntilEmpty()
+		}
 	})
 	connection.frames.recordPayload, connection.calls = connection.recordPayload, newCallAccounts(a.budget.GetNodeBudget())
 	connection.refusals.finished = make(chan struct{}, 1)

@@ -49,14 +49,7 @@ func (b *refusalBudget) refuseCall(ctx context.Context, pending *pendingRefusals
 	if b.tryRetain(ctx) {
 		return nil, refusal
 	}
-	pending.count.Add(1)
-	context.AfterFunc(ctx, func() {
-		pending.count.Add(-1)
-		select {
-		case pending.finished <- struct{}{}:
-		default:
-		}
-	})
+	pending.addCall(ctx)
 	return context.WithValue(ctx, refusalKey{}, refusal), nil
 }
 
@@ -69,6 +62,25 @@ func findRefusal(ctx context.Context) error {
 type pendingRefusals struct {
 	count    atomic.Int32
 	finished chan struct{}
+}
+
+// addCall counts a refused call until ctx ends.
+func (p *pendingRefusals) addCall(ctx context.Context) {
+	p.count.Add(1)
+	context.AfterFunc(ctx, func() {
+		p.count.Add(-1)
+		select {
+		case p.finished <- struct{}{}:
+		default:
+		}
+	})
+}
+
+// waitUntilEmpty precedes a frame of a large message, since gRPC buffers those of a refused call, uncounted, until its handler has run.
+func (p *pendingRefusals) waitUntilEmpty() {
+	for p.count.Load() > 0 {
+		<-p.finished
+	}
 }
 
 func (p *pendingRefusals) waitForCapacity() {

@@ -3,11 +3,15 @@ package server
 import (
 	"context"
 	"errors"
+	"net"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
 	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/routing/responsebudget"
 )
 
 func TestRefusalsBeyondTheRetentionBudgetGoToHandlersAndPauseTheConnection(t *testing.T) {
@@ -41,5 +45,23 @@ func TestRefusalsBeyondTheRetentionBudgetGoToHandlersAndPauseTheConnection(t *te
 		}
 		cancel()
 		<-isReading
+	})
+}
+
+func TestLargeFramesWaitUntilRefusedCallHasEnded(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
+		socket, remote := net.Pipe()
+		defer remote.Close()
+		acceptor := connectionAcceptor{budget: responsebudget.New(sched.NewReal(), 0), writeBudget: &writeBudget{capacity: 1}, batchGetBudget: new(writeBudget)}
+		accepted, _, err := acceptor.ServerHandshake(socket)
+		testcheck.RequireNoError(t, err)
+		connection := accepted.(*grpcConnection)
+		ctx, endCall := context.WithCancel(t.Context())
+		connection.writes.openCall(ctx, tierkvv1.KV_Put_FullMethodName, 1)
+		time.AfterFunc(time.Second, endCall)
+		startTime := time.Now()
+		if connection.frames.recordData(1, maxSingleWriteSize+1); time.Since(startTime) != time.Second {
+			t.Errorf("the reader continued after %s, expected 1s", time.Since(startTime))
+		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/platform/memorybudget"
 	"github.com/curlew-grid/tierkv/internal/platform/parallelism"
 	"github.com/curlew-grid/tierkv/internal/platform/rawio"
 )
@@ -32,25 +33,26 @@ func LimitConnections(listener *net.TCPListener, maxCount int) net.Listener {
 
 // LimitNodeConnections is LimitConnections for the node port, where clients must not exclude peers. It keeps a part of
 // maxCount for candidates: connections beyond the limit, which stay open until transport.AdmitConnection decides.
-// Clients are also bounded by memoryLimit.
-func LimitNodeConnections(listener *net.TCPListener, maxCount int, memoryLimit int64) net.Listener {
+// Clients are also bounded by memoryLimit, and by any reduction of it in budget, which may be nil.
+func LimitNodeConnections(listener *net.TCPListener, maxCount int, memoryLimit int64, budget *memorybudget.Budget) net.Listener {
 	candidateCount := min(max(maxCount/8, 1), maxCandidateCount)
 	limited := newLimitedListener(listener, maxCount-candidateCount, candidateCount)
-	limited.maxClientCount = int(memoryLimit / memoryPerClient)
+	limited.getMaxClientCount = func() int { return int(budget.ScaleLimit(memoryLimit) / memoryPerClient) }
 	return limited
 }
 
 func newLimitedListener(listener *net.TCPListener, maxCount, candidateCount int) *limitedListener {
 	return &limitedListener{
-		TCPListener: listener, maxCount: maxCount, maxClientCount: maxCount, candidateCount: candidateCount, startTime: time.Now(),
-		connections: map[*countedConnection]struct{}{},
+		TCPListener: listener, maxCount: maxCount, candidateCount: candidateCount, startTime: time.Now(),
+		connections: map[*countedConnection]struct{}{}, getMaxClientCount: func() int { return maxCount },
 	}
 }
 
 type limitedListener struct {
 	*net.TCPListener
-	maxCount, maxClientCount, candidateCount int
-	startTime                                time.Time
+	maxCount, candidateCount int
+	getMaxClientCount        func() int
+	startTime                time.Time
 
 	mutex       sync.Mutex
 	connections map[*countedConnection]struct{}
@@ -96,7 +98,7 @@ func (l *limitedListener) addConnection(added *countedConnection) *countedConnec
 // assignSlot returns the connection that added replaces, nil if a slot was free, or added if it gets none.
 // A node also replaces a client that is not idle. It requires the mutex.
 func (l *limitedListener) assignSlot(added *countedConnection) (excess *countedConnection) {
-	if len(l.connections) >= l.maxCount || !added.isNode && len(l.connections)-l.nodeCount >= l.maxClientCount {
+	if len(l.connections) >= l.maxCount || !added.isNode && len(l.connections)-l.nodeCount >= l.getMaxClientCount() {
 		if excess = l.findReplaceable(added.isNode); excess == nil {
 			return added
 		}
@@ -155,7 +157,8 @@ func (c *countedConnection) AdmitSender(isNode bool) bool {
 	l := c.listener
 	var excess *countedConnection
 	l.mutex.Lock()
-	hadSlot := l.releaseSlot(c)
+	// A client keeps its slot, even if the limit has been lowered since it connected.
+	hadSlot := isNode != c.isNode && l.releaseSlot(c)
 	if c.isNode = isNode; hadSlot || l.removeCandidate(c) {
 		excess = l.assignSlot(c)
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -214,7 +215,7 @@ func TestCallsRefusedForTheirHeadersAreNotRetained(t *testing.T) {
 	}
 }
 
-func TestLargeMessageWaitsForMemoryUntilStalledSenderIsClosed(t *testing.T) {
+func TestMessagesOnSlowLinksWaitOnlyForEachOther(t *testing.T) {
 	testcheck.RunInBubble(t, func(t *testing.T) {
 		pools, prefix := newInputPools(nil, sched.NewReal(), 128<<20), binary.BigEndian.AppendUint32([]byte{0}, kv.MaxValueSize)
 		openInput := func() *streamInput {
@@ -228,26 +229,56 @@ func TestLargeMessageWaitsForMemoryUntilStalledSenderIsClosed(t *testing.T) {
 			connection := &grpcConnection{Conn: socket, frames: new(frameReader), account: responsebudget.New(sched.NewReal(), 0).OpenAccount(nil)}
 			return connection.openStreamInput(ctx, pools).Value(streamInputKey{}).(*streamInput)
 		}
-		slow, waiting, small := openInput(), openInput(), openInput()
-		slow.recordPayload(prefix)
-		var isAdmitted atomic.Bool
-		go func() {
-			waiting.recordPayload(prefix)
-			isAdmitted.Store(true)
-		}()
-		synctest.Wait()
-		small.recordPayload(binary.BigEndian.AppendUint32([]byte{0}, 100_000))
-		for range 8 {
-			time.Sleep(time.Second)
-			slow.recordPayload(make([]byte, minInputProgress))
+		// The slow pool has room for all but the last of these streams, which receive 64 KiB a second.
+		t.Cleanup(func() { time.Sleep(time.Second) })
+		var receivedSizes [9]atomic.Int64
+		var isStalled atomic.Bool
+		var inputs []*streamInput
+		for index := range receivedSizes {
+			input := openInput()
+			inputs = append(inputs, input)
+			go func() {
+				for input.recordPayload(prefix); t.Context().Err() == nil && (index > 0 || !isStalled.Load()); time.Sleep(time.Second / 4) {
+					input.recordPayload(make([]byte, 16<<10))
+					receivedSizes[index].Add(16 << 10)
+				}
+			}()
+			synctest.Wait()
 		}
-		if size := waiting.connection.GetReceivedSize(); isAdmitted.Load() || size == waiting.connection.GetReceivedSize() {
-			t.Error("expected that the second message waits, and that its connection shows progress")
+		startTime := time.Now()
+		if openInput().recordPayload(prefix); time.Since(startTime) > time.Second {
+			t.Errorf("a new message waited %s for those of slow streams", time.Since(startTime))
 		}
-		if time.Sleep(4 * time.Second); !isAdmitted.Load() {
+		time.Sleep(10 * time.Second)
+		waitingIndex := slices.IndexFunc(inputs, func(input *streamInput) bool { return input.connection.isWaitingForMemory.Load() })
+		if waitingIndex < 1 || receivedSizes[0].Load() < 512<<10 {
+			t.Fatalf("the stream at index %d waits, and the first has received %d bytes", waitingIndex, receivedSizes[0].Load())
+		}
+		if waiting := inputs[waitingIndex].connection; waiting.receivedSize.Load() == waiting.GetReceivedSize() {
+			t.Error("the waiting connection shows no progress")
+		}
+		isStalled.Store(true)
+		if time.Sleep(5 * time.Second); receivedSizes[waitingIndex].Load() < 64<<10 {
 			t.Error("a stalled sender keeps the memory")
 		}
 	})
+}
+
+func TestOversizedMessageOfAnyMethodIsRefusedWhileItArrives(t *testing.T) {
+	connection, name := startHoldingNode(t, 100<<20).dialGRPC(t), strings.Repeat("n", 9<<20)
+	service := tierkvv1.NewKVClient(connection)
+	_, deleteErr := service.DeleteRange(t.Context(), &tierkvv1.DeleteRangeRequest{Prefix: []byte(name)})
+	_, healthErr := grpc_health_v1.NewHealthClient(connection).Check(t.Context(), &grpc_health_v1.HealthCheckRequest{Service: name})
+	_, batchErr := service.BatchGet(t.Context(), &tierkvv1.BatchGetRequest{Keys: slices.Repeat([][]byte{[]byte(name)}, 4)})
+	stream, feedErr := service.ReadFeed(t.Context(), &tierkvv1.ReadFeedRequest{Name: name})
+	if feedErr == nil {
+		_, feedErr = stream.Recv()
+	}
+	for _, err := range []error{deleteErr, healthErr, batchErr, feedErr} {
+		if status.Code(err) != codes.InvalidArgument || !strings.Contains(err.Error(), "the message has more than") {
+			t.Errorf("the error is %.200v, expected one about the request's size", err)
+		}
+	}
 }
 
 func TestFrameReaderRemovesPadding(t *testing.T) {
@@ -291,7 +322,9 @@ func TestLargeBatchesAreEncodedAndDecodedInParts(t *testing.T) {
 }
 
 func TestMemoryLimitsClientsButNotNodes(t *testing.T) {
-	listener := LimitNodeConnections(rpctest.Listen(t).(*net.TCPListener), 100, 2*memoryPerClient)
+	budget := memorybudget.New(2 << 20)
+	budget.FitHeap(1<<20, 0)
+	listener := LimitNodeConnections(rpctest.Listen(t).(*net.TCPListener), 100, 4*memoryPerClient, budget)
 	for index, step := range []struct{ isNode, isAdmitted bool }{{true, true}, {false, true}, {false, true}, {false, false}, {true, true}} {
 		dialed, err := net.Dial("tcp", listener.Addr().String())
 		testcheck.RequireNoError(t, err)

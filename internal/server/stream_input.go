@@ -3,17 +3,12 @@ package server
 import (
 	"context"
 	"encoding/binary"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
-
-	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/platform/memorybudget"
-	"github.com/curlew-grid/tierkv/internal/platform/sched"
 )
 
 const (
@@ -21,99 +16,7 @@ const (
 	messagePrefixSize = 5
 	// unpooledInputSize bytes of a stream's messages never wait for a pool.
 	unpooledInputSize = 8 << 10
-	// maxSmallMessageSize is the size up to which a message never waits behind larger ones.
-	maxSmallMessageSize = 128 << 10
-	// inputCopyCount covers the HTTP/2 frames of a message and their contiguous copy.
-	inputCopyCount = 2
-	// inputPoolDivisor sets the share of the memory limit of each inputPool.
-	inputPoolDivisor = 32
-	// While others wait for its pool, a stream must receive minInputProgress bytes or finish a message in every inputStallCheckCount checks.
-	inputCheckInterval, inputStallCheckCount = 250 * time.Millisecond, 12
-	minInputProgress                         = 256 << 10
 )
-
-// inputPool bounds the messages of routers' streams from the arrival of their length until they are decoded. That depends
-// on no range or bucket, so a connection can wait for it. The session then admits or refuses each request.
-type inputPool struct {
-	memory   *memorybudget.Pool
-	capacity int64
-
-	mutex sync.Mutex
-	// holders has the number of messages of each stream.
-	holders      map[*streamInput]int
-	waiterCount  int
-	isMonitoring bool
-}
-
-// inputPools has a pool for small messages, and one for the others.
-type inputPools [2]*inputPool
-
-func newInputPools(budget *memorybudget.Budget, scheduler sched.Scheduler, memoryLimit int64) (pools inputPools) {
-	capacity := max(memoryLimit/inputPoolDivisor, kv.MaxValueSize) + 2*maxSmallMessageSize
-	for index := range pools {
-		pools[index] = &inputPool{memory: budget.NewPool(scheduler, inputCopyCount, capacity), capacity: capacity, holders: map[*streamInput]int{}}
-	}
-	// Even a refusal needs the message.
-	pools[1].memory.Guarantee(kv.MaxValueSize + maxSmallMessageSize)
-	return pools
-}
-
-// acquireMemory blocks until size bytes are free, or reports false after transferTimeout.
-func (p *inputPool) acquireMemory(input *streamInput, size int64) bool {
-	isAcquired := p.memory.TryAcquire(size)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if !isAcquired {
-		if p.waiterCount++; !p.isMonitoring {
-			p.isMonitoring = true
-			go p.abortStalledStreams()
-		}
-		p.mutex.Unlock()
-		input.connection.isWaitingForMemory.Store(true)
-		isAcquired = p.memory.Acquire(size, time.Now().Add(transferTimeout))
-		input.connection.isWaitingForMemory.Store(false)
-		p.mutex.Lock()
-		p.waiterCount--
-	}
-	if isAcquired {
-		p.holders[input]++
-	}
-	return isAcquired
-}
-
-func (p *inputPool) releaseMemory(input *streamInput, size int64) {
-	p.memory.Release(size)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	input.progress.Add(minInputProgress)
-	if p.holders[input]--; p.holders[input] == 0 {
-		delete(p.holders, input)
-	}
-}
-
-// abortStalledStreams runs while any stream waits. It counts checks instead of time, which also passes while the process is paused.
-func (p *inputPool) abortStalledStreams() {
-	type observation struct{ progress, checkCount int64 }
-	for previous := map[*streamInput]observation{}; ; time.Sleep(inputCheckInterval) {
-		p.mutex.Lock()
-		p.isMonitoring = p.waiterCount > 0
-		hasWaiters, holders := p.isMonitoring, slices.Collect(maps.Keys(p.holders))
-		if p.mutex.Unlock(); !hasWaiters {
-			return
-		}
-		current := map[*streamInput]observation{}
-		for _, input := range holders {
-			last, isKnown := previous[input]
-			if progress := input.progress.Load(); !isKnown || progress-last.progress >= minInputProgress {
-				last = observation{progress: progress}
-			} else if last.checkCount++; last.checkCount >= inputStallCheckCount {
-				input.connection.Abort()
-			}
-			current[input] = last
-		}
-		previous = current
-	}
-}
 
 // heldMessage has a nil pool if it is within unpooledInputSize.
 type heldMessage struct {
@@ -125,58 +28,104 @@ type heldMessage struct {
 type streamInput struct {
 	connection *grpcConnection
 	pools      inputPools
-	// progress grows by the received bytes, and by minInputProgress for each release of a pool's memory.
+	// progress grows by the received bytes, and by minFastProgress for each decoded message.
 	progress atomic.Int64
-
-	// Only the connection's reader uses these. remainingSize is the part of the current message that has not arrived.
-	prefix        []byte
-	remainingSize int64
+	// prefix is used only by the connection's reader.
+	prefix []byte
 
 	mutex sync.Mutex
 	// messages is in the order of arrival.
 	messages     []heldMessage
 	unpooledSize int64
-	isClosed     bool
+	// The last message has currentSize bytes, of which remainingSize have not arrived. It has had memory since startTime.
+	currentSize, remainingSize int64
+	startTime                  time.Time
+	// needsSlowPool is set from leaveFastPool until the reader has moved that message. isSlow sends further large ones there.
+	needsSlowPool, isSlow bool
+	isClosed              bool
 }
 
-// recordPayload takes the stream's next bytes, and blocks until there is memory for each message that begins in them.
+// recordPayload takes the stream's next bytes, and blocks until there is memory for each message that they belong to.
 func (s *streamInput) recordPayload(payload []byte) {
 	s.progress.Add(int64(len(payload)))
-	for len(payload) > 0 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for len(payload) > 0 && !s.isClosed {
+		if s.needsSlowPool {
+			s.enterSlowPool()
+		}
 		skippedSize := min(s.remainingSize, int64(len(payload)))
 		s.remainingSize, payload = s.remainingSize-skippedSize, payload[skippedSize:]
+		if s.isSlow && s.remainingSize == 0 && s.currentSize > maxSmallMessageSize && skippedSize > 0 {
+			s.isSlow = time.Since(s.startTime) > time.Duration(s.currentSize)*slowCheckCount*inputCheckInterval/minFastProgress
+		}
 		copiedSize := min(messagePrefixSize-len(s.prefix), len(payload))
 		if s.prefix, payload = append(s.prefix, payload[:copiedSize]...), payload[copiedSize:]; len(s.prefix) == messagePrefixSize {
-			s.remainingSize, s.prefix = int64(binary.BigEndian.Uint32(s.prefix[1:])), s.prefix[:0]
-			s.reserveMessage(messagePrefixSize + s.remainingSize)
+			s.beginMessage(int64(binary.BigEndian.Uint32(s.prefix[1:])))
+			s.prefix = s.prefix[:0]
 		}
 	}
 }
 
-func (s *streamInput) reserveMessage(size int64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.isClosed {
-		return
-	} else if s.unpooledSize+size <= unpooledInputSize {
+// beginMessage requires the mutex.
+func (s *streamInput) beginMessage(payloadSize int64) {
+	size, pool := messagePrefixSize+payloadSize, s.pools.large
+	switch {
+	case s.unpooledSize+size <= unpooledInputSize:
 		s.messages, s.unpooledSize = append(s.messages, heldMessage{size: size}), s.unpooledSize+size
+		s.currentSize, s.remainingSize = size, payloadSize
 		return
+	case size <= maxSmallMessageSize:
+		pool = s.pools.small
+	case s.isSlow:
+		pool = s.pools.slow
 	}
-	pool := s.pools[0]
-	if size > maxSmallMessageSize {
-		pool = s.pools[1]
+	if message, isAcquired := s.acquireMessage(pool, size); isAcquired {
+		s.messages, s.currentSize, s.remainingSize = append(s.messages, message), size, payloadSize
 	}
+}
+
+// acquireMessage requires the mutex, which it releases during a wait. After false, the stream is closed.
+func (s *streamInput) acquireMessage(pool *inputPool, size int64) (_ heldMessage, isAcquired bool) {
 	size = min(size, pool.capacity)
 	s.mutex.Unlock()
-	isAcquired := pool.acquireMemory(s, size)
-	switch s.mutex.Lock(); {
-	case !isAcquired:
+	isAcquired = pool.acquireMemory(s, size)
+	if s.mutex.Lock(); !isAcquired {
+		s.isClosed = true
 		s.connection.Abort()
-	case s.isClosed:
+	} else if s.isClosed {
 		pool.releaseMemory(s, size)
-	default:
-		s.messages = append(s.messages, heldMessage{pool, size})
 	}
+	if size > maxSmallMessageSize {
+		s.startTime = time.Now()
+	}
+	return heldMessage{pool, size}, !s.isClosed
+}
+
+// leaveFastPool releases what an incomplete message holds of pool for the bytes that have not arrived, and for the first
+// ones, which memoryPerClient covers. The reader then moves the message before it accepts more.
+func (s *streamInput) leaveFastPool(pool *inputPool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if pool == s.pools.slow || s.remainingSize == 0 || s.needsSlowPool || len(s.messages) == 0 {
+		return
+	}
+	if last := &s.messages[len(s.messages)-1]; last.pool == pool {
+		keptSize := min(max(s.currentSize-s.remainingSize-maxSmallMessageSize, 0), last.size)
+		pool.releaseMemory(s, last.size-keptSize)
+		last.size, s.needsSlowPool, s.isSlow = keptSize, true, true
+	}
+}
+
+// enterSlowPool requires the mutex.
+func (s *streamInput) enterSlowPool() {
+	// An incomplete message is released only with its stream.
+	if message, isAcquired := s.acquireMessage(s.pools.slow, s.currentSize); isAcquired {
+		last := &s.messages[len(s.messages)-1]
+		last.pool.releaseMemory(s, last.size)
+		*last = message
+	}
+	s.needsSlowPool = false
 }
 
 // releaseMessages releases the oldest count messages. It requires the mutex.
@@ -185,6 +134,7 @@ func (s *streamInput) releaseMessages(count int) {
 		if message.pool == nil {
 			s.unpooledSize -= message.size
 		} else {
+			s.progress.Add(minFastProgress)
 			message.pool.releaseMemory(s, message.size)
 		}
 	}

@@ -23,8 +23,10 @@ const (
 	writeBudgetDivisor = 8
 	// maxUnrefusedSize keeps small writes working while large ones fill the budget.
 	maxUnrefusedSize = 4 << 10
-	// maxSingleWriteSize is that of a put with a value and an expected value of the largest size.
-	maxSingleWriteSize = 2*kv.MaxValueSize + 2*kv.MaxKeySize
+	// maxSingleWriteSize is above that of a put with a value and an expected value of the largest size.
+	maxSingleWriteSize = 2*kv.MaxValueSize + 16*kv.MaxKeySize
+	// maxBatchMessageSize is above that of any valid batch.
+	maxBatchMessageSize = kv.MaxBatchSize + kv.MaxBatchCount*128
 	// reserveShareDivisor limits a connection to this fraction of the free reserve, so that a few cannot exhaust it.
 	reserveShareDivisor = 16
 	// writeStateSize is the memory of one write of a batch apart from its key and value, which can be a few bytes.
@@ -37,13 +39,13 @@ const (
 
 var writeMethods = []string{
 	tierkvv1.KV_Put_FullMethodName, tierkvv1.KV_Delete_FullMethodName, tierkvv1.KV_BatchWrite_FullMethodName,
-	tierkvv1.KV_WriteAtomically_FullMethodName, tierkvv1.KV_BatchWriteAtomically_FullMethodName,
+	tierkvv1.KV_WriteAtomically_FullMethodName, tierkvv1.KV_BatchWriteAtomically_FullMethodName, tierkvv1.KV_DeleteRange_FullMethodName,
 }
 
-// batchGetMethods have a writeBudget of their own, since their keys can be as large as a write. So can any invalid message.
-var batchGetMethods = []string{
-	tierkvv1.KV_BatchGet_FullMethodName, tierkvv1.KV_Get_FullMethodName, tierkvv1.KV_Scan_FullMethodName,
-	tierkvv1.KV_SnapshotGet_FullMethodName, tierkvv1.KV_SnapshotScan_FullMethodName,
+// batchMethods have messages of up to maxBatchMessageSize.
+var batchMethods = []string{
+	tierkvv1.KV_BatchGet_FullMethodName, tierkvv1.KV_BatchWrite_FullMethodName,
+	tierkvv1.KV_WriteAtomically_FullMethodName, tierkvv1.KV_BatchWriteAtomically_FullMethodName,
 }
 
 var (
@@ -55,7 +57,8 @@ var (
 // delaying it: a connection interleaves its messages, so pausing it would also stop those that can free the memory.
 // Writes that wait for the bucket or a quorum can fill capacity for long, so a reserve of the same size admits the others.
 type writeBudget struct {
-	capacity   int64 // zero means no limit
+	capacity int64 // zero means no limit
+	// isForReads selects all other methods instead, except the streams of routers.
 	isForReads bool
 	// memory counts usedSize against the node's budget, and reserveMemory usedReserveSize. Either can lower the capacity.
 	memory, reserveMemory *memorybudget.Account
@@ -109,6 +112,8 @@ type writeAccount struct {
 	budget *writeBudget
 	mutex  sync.Mutex
 	calls  map[uint32]*writeCall
+	// refusals, if set, counts each refused call until it ends.
+	refusals *pendingRefusals
 	// usedReserveSize requires the budget's mutex.
 	usedReserveSize int64
 }
@@ -120,6 +125,10 @@ type writeCall struct {
 	refused     chan struct{}
 	account     *writeAccount
 	streamID    uint32
+	ctx         context.Context //nolint:containedctx // A refusal comes from the connection's reader.
+	// A message above maxSize, unless that is zero, is invalid. isOversized is then set before refused is closed.
+	maxSize     int64
+	isOversized bool
 	// reservedWriteCount is used only by the decoder.
 	reservedWriteCount int
 }
@@ -134,7 +143,7 @@ type budgetedBatch struct {
 func (c *writeCall) reserveWrites(writeCount int) bool {
 	addedCount := max(writeCount-responsebudget.MaxUnreservedKeyCount, 0) - c.reservedWriteCount
 	c.reservedWriteCount += addedCount
-	c.account.recordData(c.streamID, addedCount*writeStateSize)
+	c.account.growCall(c.streamID, addedCount*writeStateSize, false)
 	c.account.budget.promoteCall(c)
 	return !c.isRefused()
 }
@@ -152,7 +161,7 @@ type writeCallKey struct{}
 
 func (b *writeBudget) countsMethod(method string) bool {
 	if b.isForReads {
-		return b.capacity != 0 && slices.Contains(batchGetMethods, method)
+		return b.capacity != 0 && !slices.Contains(writeMethods, method) && method != tierkvv1.Batch_Exchange_FullMethodName
 	}
 	return b.capacity != 0 && slices.Contains(writeMethods, method)
 }
@@ -177,7 +186,10 @@ func (a *writeAccount) openCall(ctx context.Context, method string, streamID uin
 		return ctx
 	}
 	a.budget.callCount.Add(1)
-	call := &writeCall{refused: make(chan struct{}), account: a, streamID: streamID}
+	call := &writeCall{ctx: ctx, refused: make(chan struct{}), account: a, streamID: streamID, maxSize: maxSingleWriteSize}
+	if slices.Contains(batchMethods, method) {
+		call.maxSize = maxBatchMessageSize
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.calls[streamID] = call
@@ -232,16 +244,21 @@ func (a *writeAccount) resizeCall(call *writeCall, size int64) bool {
 }
 
 // recordData counts bytes as they arrive, so that a stalled sender holds no more than it has sent.
-func (a *writeAccount) recordData(streamID uint32, size int) {
+func (a *writeAccount) recordData(streamID uint32, size int) { a.growCall(streamID, size, true) }
+
+func (a *writeAccount) growCall(streamID uint32, size int, isMessage bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	call := a.calls[streamID]
 	if call == nil || size == 0 {
 		return
 	}
-	if !a.resizeCall(call, call.size+int64(size)) {
-		delete(a.calls, streamID)
-		close(call.refused)
+	call.isOversized = isMessage && call.maxSize > 0 && call.size+int64(size) > call.maxSize
+	if call.isOversized || !a.resizeCall(call, call.size+int64(size)) {
+		a.removeCall(streamID, call)
+		if close(call.refused); a.refusals != nil {
+			a.refusals.addCall(call.ctx)
+		}
 	}
 }
 
@@ -280,8 +297,19 @@ func receiveUnlessRefused(ctx context.Context, receive func(any) error, message 
 			return err
 		}
 	}
-	if call.account.budget.isForReads {
+	return call.getRefusal()
+}
+
+// getRefusal requires that refused is closed.
+func (c *writeCall) getRefusal() error {
+	switch {
+	case c.isOversized:
+		return markNoEffect(status.Errorf(codes.InvalidArgument,
+			"the message has more than %d bytes; the limits are %d bytes for a key, %d for a value, and %d bytes and %d keys for a batch",
+			c.maxSize, kv.MaxKeySize, kv.MaxValueSize, kv.MaxBatchSize, kv.MaxBatchCount))
+	case c.account.budget.isForReads:
 		return errNoReadMemory
+	default:
+		return errNoWriteMemory
 	}
-	return errNoWriteMemory
 }

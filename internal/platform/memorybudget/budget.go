@@ -35,7 +35,9 @@ type Budget struct {
 	isAboveTarget          atomic.Bool
 	// bufferPercent is the part of their size that caches and buffers may have.
 	bufferPercent atomic.Int64
-	initialLimit  int64
+	// limitPercent is the part of initialLimit that the current soft limit is.
+	limitPercent atomic.Int64
+	initialLimit int64
 
 	mutex sync.Mutex
 	// resizers report false once their caches are gone.
@@ -70,7 +72,7 @@ func (b *Budget) fitBuffers(softLimit, addedPercent int64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	percent, maxPercent := b.bufferPercent.Load(), max(min(softLimit, b.initialLimit)*100/b.initialLimit, 1)
-	if b.IsAboveTarget() {
+	if b.limitPercent.Store(maxPercent); b.IsAboveTarget() {
 		percent = percent * 3 / 4
 	} else {
 		percent += addedPercent
@@ -86,6 +88,14 @@ func (b *Budget) ScaleBuffer(size int64) int64 {
 		return size
 	}
 	return size * b.bufferPercent.Load() / 100
+}
+
+// ScaleLimit lowers a share of the initial memory limit in proportion to the current one.
+func (b *Budget) ScaleLimit(size int64) int64 {
+	if b == nil {
+		return size
+	}
+	return size * b.limitPercent.Load() / 100
 }
 
 // AddCache calls resize with ScaleBuffer(size) whenever that changes, for as long as cache is reachable.

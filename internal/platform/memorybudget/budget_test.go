@@ -56,7 +56,9 @@ func TestCapacityAndCachesFollowHeapAndSoftLimit(t *testing.T) {
 			t.Errorf("%+v gave a capacity of %d, a cache of %d and NeedsMeasurement %t", step, budget.GetCapacity(), cacheSize[0], budget.NeedsMeasurement())
 		}
 	}
-	runtime.KeepAlive(cacheSize)
+	if runtime.KeepAlive(cacheSize); budget.ScaleLimit(1000) != 500 {
+		t.Errorf("a limit of 1000 became %d, expected 500", budget.ScaleLimit(1000))
+	}
 }
 
 func TestPoolsWaitForTheBudget(t *testing.T) {

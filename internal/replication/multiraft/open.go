@@ -171,7 +171,7 @@ func newManager(options Options) *Manager {
 	m.floors.scans = sched.NewSharedCall(scheduler, m.scanEvidence)
 	m.exports.fileMutex, m.exports.comparisonMutex = sched.NewMutex(m.Scheduler), sched.NewMutex(m.Scheduler)
 	m.replicaOptions.GetKeyGroups = func() keygroup.Rules { return m.System.GetSystemState().KeyGroups }
-	m.replicaOptions.VersionBudget = &versioncache.Budget{LimitBytes: m.getWriteMemoryLimit() / 6}
+	m.replicaOptions.VersionBudget = &versioncache.Budget{LimitBytes: m.getWriteMemoryLimit() / 6, Memory: m.MemoryBudget}
 	// Refused work is retried within two maintenance intervals.
 	m.disk = diskbudget.New(m.measureFiles, 5*tuning.MaintenanceInterval/2)
 	m.backfills.cold, m.coldMembers.lists = map[*hostedReplica]int{}, map[keyspace.NodeID]coldList{}

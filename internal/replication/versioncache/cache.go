@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/platform/memorybudget"
 )
 
 // Decision is what a cache knows about a newest-wins write.
@@ -25,17 +26,19 @@ const (
 type Budget struct {
 	// LimitBytes is constant.
 	LimitBytes int64
-	usedBytes  atomic.Int64
+	// Memory, if set, lowers that limit with the node's.
+	Memory    *memorybudget.Budget
+	usedBytes atomic.Int64
 }
 
 // GetUsedBytes returns the memory of all caches.
 func (b *Budget) GetUsedBytes() int64 { return b.usedBytes.Load() }
 
 // IsNearlyFull reports whether caches may be unable to grow.
-func (b *Budget) IsNearlyFull() bool { return b.GetUsedBytes() > b.LimitBytes/4*3 }
+func (b *Budget) IsNearlyFull() bool { return b.GetUsedBytes() > b.Memory.ScaleLimit(b.LimitBytes)/4*3 }
 
 func (b *Budget) reserveBytes(byteCount int) bool {
-	if b.usedBytes.Add(int64(byteCount)) > b.LimitBytes {
+	if b.usedBytes.Add(int64(byteCount)) > b.Memory.ScaleLimit(b.LimitBytes) {
 		b.usedBytes.Add(-int64(byteCount))
 		return false
 	}

@@ -97,7 +97,11 @@ func (b *batch) tryAddCommand(request kv.Request, keys [][]byte, keepsValues boo
 		return false
 	}
 	if !isSingleWrite {
-		if missingCount := b.keyCount + len(keys) - b.reservedKeyCount - responsebudget.MaxUnreservedKeyCount; missingCount > 0 {
+		unreservedCount := responsebudget.MaxUnreservedKeyCount
+		if b.writes.isCompact && b.keyCount > 0 {
+			unreservedCount = compactUnreservedCount
+		}
+		if missingCount := b.keyCount + len(keys) - b.reservedKeyCount - unreservedCount; missingCount > 0 {
 			// Reserving ahead keeps most commands from touching the node's budget.
 			if missingCount = max(missingCount, responsebudget.MaxUnreservedKeyCount); !b.keys.TryAddKeys(missingCount) {
 				return false

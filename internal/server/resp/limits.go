@@ -21,7 +21,7 @@ const (
 	// That covers its read and write buffers, its stack and its unreserved steps.
 	maxConnectionCount                   = 10_000
 	nodeMemorySize, connectionMemorySize = 64 << 20, 64 << 10
-	// If memory lowers that limit, the connections beyond 1/compactDivisor of it are compact: they have a smaller write buffer and fewer unreserved writes.
+	// The connections beyond 1/compactDivisor of those that the memory allows are compact: they have smaller buffers and fewer unreserved steps.
 	compactDivisor, compactWriteBufferSize, compactUnreservedCount = 8, 2 << 10, 4
 	// idleTimeout is the longest wait for a command's first byte, and transferTimeout for the rest of it, or for the client to accept a part of a reply.
 	idleTimeout     = 10 * time.Minute
@@ -170,7 +170,16 @@ func getConnectionLimit(memoryLimit int64) int64 {
 	if memoryLimit == 0 {
 		return maxConnectionCount
 	}
-	return min(max(memoryLimit-nodeMemorySize, memoryLimit/2)/connectionMemorySize, maxConnectionCount)
+	return min(countAffordableConnections(memoryLimit), maxConnectionCount)
+}
+
+func countAffordableConnections(memoryLimit int64) int64 {
+	return max(memoryLimit-nodeMemorySize, memoryLimit/2) / connectionMemorySize
+}
+
+// isCompactConnection takes the number of connections with the new one, and a zero memoryLimit for none.
+func isCompactConnection(connectionCount, memoryLimit int64) bool {
+	return memoryLimit > 0 && connectionCount > countAffordableConnections(memoryLimit)/compactDivisor
 }
 
 // discardInput ends the output and then reads until the client closes, for at least lingerTimeout. A closed socket answers

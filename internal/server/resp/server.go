@@ -57,16 +57,15 @@ func serveSessions(
 	writeBudget := newWriteBudget(getWriteMemoryShare(memoryLimit, 16, maxWriteBudgetSize))
 	writeBudget.total = nodeBudget.NewSemaphore(scheduler, inputCopyCount, writeBudget.totalSize)
 	pipelineBudget := nodeBudget.NewSemaphore(scheduler, 1, getWriteMemoryShare(memoryLimit, 32, maxConnectionCount*pipelineBufferSize))
-	connectionLimit := getConnectionLimit(memoryLimit)
 	defer sessions.Wait()
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	for {
 		connection, err := listener.Accept()
 		switch {
-		case err == nil && sessionCount.Load() >= connectionLimit:
+		case err == nil && sessionCount.Load() >= getConnectionLimit(nodeBudget.ScaleLimit(memoryLimit)):
 			sessions.Go(func() { refuseConnection(connection) })
 		case err == nil:
-			isCompact := sessionCount.Add(1) > connectionLimit/compactDivisor && connectionLimit < maxConnectionCount
+			isCompact := isCompactConnection(sessionCount.Add(1), nodeBudget.ScaleLimit(memoryLimit))
 			sessions.Go(func() {
 				defer sessionCount.Add(-1)
 				// Closing a TLS connection can block.
