@@ -6,12 +6,14 @@
 
 **Cause.** A snapshot or backfill that lacks room leaves out the uploaded tables. With the removal of the source that is an eviction, but [its check](eviction-drops-last-copies.md) did not run.
 
-**Fix.** The receiver makes the check of a requested eviction for the tables that it leaves out, and has a damaged one rebuilt from the other members. Until then a learner refuses the snapshot, and a cold replica stays cold. A voter's snapshot needs no check, since it removes no other member.
+**Fix.** The receiver makes the check of an eviction for the tables that it leaves out, and has a damaged one rebuilt from the other members. Until then a learner refuses the snapshot, and a cold replica stays cold. A voter's snapshot needs no check, since it removes no other member.
 
-**Rejected.** A check at the source's removal: it would read the range's hot data in every move, and a removed replica cannot rebuild.
+**What a second check found.** One move lost the keys if the other replicas had already evicted them, and a bucket latency of 1.5 s skipped the check. Before the voters are swapped, each live outgoing one now checks the objects of which no remaining member has copies. Both checks wait as long as the bucket works.
 
-**What stays.** While the bucket fails, the move proceeds unchecked, as an eviction by disk pressure does.
+**Rejected.** A check at the source's removal: a removed replica cannot rebuild. Checking all its tables would read the range's hot data in every move.
 
-**Cost.** Such a move first reads the omitted tables from the bucket. It waits for an operator if only unverified copies could rebuild one, or if the bucket was replaced by an earlier copy.
+**What stays.** While the bucket fails, the move proceeds unchecked, as an eviction by disk pressure does. So does one whose outgoing voter runs 0.4 or does not answer in 4 s.
 
-**Test.** `TestMovesToSmallDisksKeepLastCopiesOfLostObject`.
+**Cost.** Each move makes a few more calls, and first reads from the bucket the tables whose last copies it drops. It waits for an operator if only unverified copies could rebuild one, or if the bucket was replaced by an earlier copy.
+
+**Tests.** `TestMovesToSmallDisksKeepLastCopiesOfLostObject` and `TestMoveOfLastHolderRebuildsLostObject`.

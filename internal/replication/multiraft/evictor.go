@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -341,14 +340,4 @@ func (m *Manager) measureBlockedBytes(hasBlock bool) (byteCount int64) {
 		}
 	})
 	return byteCount
-}
-
-// checkOmission treats the uploaded tables that a new replica has no room for as an eviction. The members that
-// offer them may be removed next, and with them the last copies of a damaged object (I15).
-func (m *Manager) checkOmission(state *rangestate.State, offered *replicarecord.Hot, evictedAfter deletion.Map) error {
-	eviction := nodeapi.Eviction{State: state, Before: offered.EvictedGenerations, After: evictedAfter}
-	if m.evictionGuard == nil || offered.DiffersFromBucket || m.evictionGuard(nodeapi.EvictionByRequest, []nodeapi.Eviction{eviction})[0] == nodeapi.EvictionAllowed {
-		return nil
-	}
-	return fmt.Errorf("node %d has no room for the uploaded tables of range %d, whose objects are not checked or rebuilt yet", m.NodeID, state.Descriptor.ID)
 }

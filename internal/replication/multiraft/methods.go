@@ -37,6 +37,8 @@ func (m *Manager) registerMethods() {
 	nodeapi.RegisterNodeMethod(m.methods, sendBackfillMethod, m.sendBackfill)
 	nodeapi.RegisterNodeMethod(m.methods, announceColdMethod, m.recordColdReplicas)
 	nodeapi.RegisterNodeMethod(m.methods, checkColdMethod, m.checkCold)
+	nodeapi.RegisterNodeMethod(m.methods, getEvictedGenerationsMethod, m.getEvictedGenerations)
+	nodeapi.RegisterNodeMethod(m.methods, mustDelayRemovalMethod, m.mustDelayRemoval)
 }
 
 // registerReplicaMethod serves a range method that plans each step from the current state, so that a refused step is worth a retry.

@@ -148,6 +148,9 @@ func (s *hostedReplica) enterJoint(descriptor *keyspace.Descriptor, nodeIDs []ke
 	if err != nil || blockingReason != nil {
 		return cmp.Or(err, blockingReason)
 	}
+	if err := s.checkOutgoingCopies(&joint, nodeIDs); err != nil {
+		return err
+	}
 	if err := s.checkPromotion(descriptor); err != nil {
 		return err
 	}

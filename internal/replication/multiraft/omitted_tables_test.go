@@ -5,12 +5,23 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
 
+const smallDiskLimit = 4 << 20
+
 func TestMovesToSmallDisksKeepLastCopiesOfLostObject(t *testing.T) {
-	const smallDiskLimit = 4 << 20
+	for _, latency := range []time.Duration{0, 1500 * time.Millisecond} {
+		t.Run(latency.String(), func(t *testing.T) { moveLostObjectToSmallDisks(t, latency) })
+	}
+}
+
+func moveLostObjectToSmallDisks(t *testing.T, bucketLatency time.Duration) {
 	runCluster(t, nodetest.Options{LogLevel: slog.LevelError + 1}, func(c testCluster) {
 		sourceIDs := new(c.describeRange(leftKey).Descriptor).ListNodes()
 		var targets []*nodetest.Member
@@ -24,10 +35,33 @@ func TestMovesToSmallDisksKeepLastCopiesOfLostObject(t *testing.T) {
 		c.uploadGeneration(func() { c.putUntilFailure("c/", smallDiskLimit) })
 		c.Sleep(quietPeriod)
 		c.deleteNewestObject()
+		c.Bucket.SetFaults(objstore.Faults{LatencyP50: bucketLatency})
 		for index, target := range targets {
-			c.RequireNoError(admin.MoveReplica(c.Router, leftID, sourceIDs[index], target.GetNodeID(), c.GetDeadline()))
+			c.RequireNoError(admin.MoveReplica(c.Router, leftID, sourceIDs[index], target.GetNodeID(), c.Now().Add(3*time.Minute)))
 		}
+		c.Bucket.SetFaults(objstore.Faults{})
 		c.Sleep(time.Minute)
+		c.RequireContents()
+	})
+}
+
+func TestMoveOfLastHolderRebuildsLostObject(t *testing.T) {
+	runCluster(t, nodetest.Options{LogLevel: slog.LevelError + 1}, func(c testCluster) {
+		holder := c.findFollower()
+		c.uploadGeneration(func() { c.PutValue("uploaded", "e") })
+		for _, member := range c.Nodes {
+			if member != holder {
+				_, err := router.CallNode(c.Router, nodeapi.EvictSpan, member.GetNodeID(), nodeapi.EvictRequest{Span: keyspace.UserSpan}, c.GetDeadline())
+				c.RequireNoError(err)
+			}
+		}
+		target := c.AddNode()
+		c.WaitUntil("the node is ready", target.IsReady)
+		c.Sleep(quietPeriod)
+		c.deleteNewestObject()
+		c.RequireNoError(admin.MoveReplica(c.Router, leftID, holder.GetNodeID(), target.GetNodeID(), c.GetDeadline()))
+		c.Sleep(time.Minute)
+		c.EvictAll()
 		c.RequireContents()
 	})
 }

@@ -1,0 +1,120 @@
+package multiraft
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replication/replica"
+	"github.com/curlew-grid/tierkv/internal/replication/replicarecord"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/storage/deletion"
+	"github.com/curlew-grid/tierkv/internal/storage/manifest"
+)
+
+// A move that drops hot copies is an eviction, so the objects are checked first, and rebuilt if they are damaged (I15).
+
+var (
+	// getEvictedGenerationsMethod returns the generations of a range that the callee's replica has no usable copies of.
+	getEvictedGenerationsMethod = kv.Method[keyspace.RangeID, deletion.Map]{Name: "node.get_evicted_generations", IsReadOnly: true}
+	// mustDelayRemovalMethod reports whether the callee has the last hot copies of an object that has not passed its check yet.
+	mustDelayRemovalMethod = kv.Method[removalCheck, bool]{Name: "node.must_delay_removal", IsReadOnly: true}
+
+	allGenerations = deletion.Map{}.RaiseSpan(keyspace.Span{}, math.MaxUint64)
+)
+
+type removalCheck struct {
+	RangeID keyspace.RangeID `cbor:"1,keyasint"`
+	// RemainingIDs are the nodes of the range after the move.
+	RemainingIDs []keyspace.NodeID `cbor:"2,keyasint"`
+}
+
+// mayDropCopies waits for the guard's checks as long as the bucket works, however slowly.
+func (m *Manager) mayDropCopies(eviction nodeapi.Eviction) bool {
+	cause := nodeapi.EvictionByRequest
+	if m.IsBucketHealthy != nil && m.IsBucketHealthy() {
+		cause = nodeapi.EvictionByAge
+	}
+	return m.evictionGuard == nil || m.evictionGuard(cause, []nodeapi.Eviction{eviction})[0] == nodeapi.EvictionAllowed
+}
+
+// checkOmission covers the uploaded tables that a new replica has no room for, since their sender may be removed next.
+func (m *Manager) checkOmission(state *rangestate.State, offered *replicarecord.Hot, evictedAfter deletion.Map) error {
+	if offered.DiffersFromBucket || m.mayDropCopies(nodeapi.Eviction{State: state, Before: offered.EvictedGenerations, After: evictedAfter}) {
+		return nil
+	}
+	return fmt.Errorf("node %d has no room for the uploaded tables of range %d, whose objects are not checked or rebuilt yet", m.NodeID, state.Descriptor.ID)
+}
+
+func (m *Manager) getEvictedGenerations(rangeID keyspace.RangeID) (deletion.Map, error) {
+	_, evicted := m.describeCopies(rangeID)
+	return evicted, nil
+}
+
+// describeCopies returns a nil state and allGenerations unless the node has usable copies of the range.
+func (m *Manager) describeCopies(rangeID keyspace.RangeID) (state *rangestate.State, evicted deletion.Map) {
+	evicted = allGenerations
+	if s := m.findReplica(rangeID); s != nil {
+		s.runWithReplica(func(r *replica.Replica) {
+			if r.GetState() != nil && !r.IsDamaged() && !r.GetHot().DiffersFromBucket {
+				state, evicted = r.GetState(), r.GetHot().EvictedGenerations
+			}
+		})
+	}
+	return state, evicted
+}
+
+func (m *Manager) mustDelayRemoval(request removalCheck) (bool, error) {
+	state, evicted := m.describeCopies(request.RangeID)
+	if state == nil {
+		return false, nil
+	}
+	remaining, deadline := slices.Repeat([]deletion.Map{allGenerations}, len(request.RemainingIDs)), m.getDeadline(stepTimeout/2)
+	_ = sched.RunParallel(m.Scheduler, len(remaining), len(remaining), func(index int) error {
+		if nodeID := request.RemainingIDs[index]; m.IsNodeAlive(nodeID) {
+			if generations, err := router.CallNode(m.Router, getEvictedGenerationsMethod, nodeID, request.RangeID, deadline); err == nil {
+				remaining[index] = generations
+			}
+		}
+		return nil
+	})
+	lastCopies := *state
+	lastCopies.Manifest.Runs = nil
+	for reference := range state.Manifest.ListReferences() {
+		hasCopies := func(evicted deletion.Map) bool { return reference.HasHotCopies(evicted, state.GenerationFloors) }
+		if hasCopies(evicted) && !slices.ContainsFunc(remaining, hasCopies) {
+			lastCopies.Manifest.Runs = append(lastCopies.Manifest.Runs, manifest.Run{*reference})
+		}
+	}
+	if len(lastCopies.Manifest.Runs) == 0 {
+		return false, nil
+	}
+	// The guard keeps the results of its reads for the next call.
+	isAllowed := sched.NewFuture[bool](m.Scheduler)
+	m.Scheduler.Go(func() {
+		isAllowed.Resolve(m.mayDropCopies(nodeapi.Eviction{State: &lastCopies, Before: evicted, After: allGenerations}), nil)
+	})
+	mayDrop, _ := isAllowed.Wait(m.getDeadline(stepTimeout))
+	return !mayDrop, nil
+}
+
+// checkOutgoingCopies fails while an outgoing voter of joint must stay, since only a member can rebuild an object.
+// One that does not answer, as under release 0.4, delays no move.
+func (s *hostedReplica) checkOutgoingCopies(joint *keyspace.Descriptor, remainingIDs []keyspace.NodeID) error {
+	m := s.worker.manager
+	for _, member := range joint.Replicas {
+		if member.Role != keyspace.RoleOutgoing || !m.IsNodeAlive(member.NodeID) || s.rangeID == keyspace.SystemRangeID {
+			continue
+		}
+		request := removalCheck{s.rangeID, remainingIDs}
+		if mustDelay, _ := router.CallNode(m.Router, mustDelayRemovalMethod, member.NodeID, request, m.getDeadline(2*stepTimeout)); mustDelay {
+			return kv.NewError(kv.StatusRetry, "node %d has the last hot copies of objects of range %d that are not checked or rebuilt yet", member.NodeID, s.rangeID)
+		}
+	}
+	return nil
+}
