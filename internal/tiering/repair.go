@@ -132,8 +132,10 @@ func requestRebuild(services *nodeapi.Services, state *rangestate.State, request
 			hashes, unverifiedNode = append(hashes, hash), nodeID
 		}
 	}
-	if len(nodeIDs) < len(state.Descriptor.Replicas) || len(hashes) == 0 || slices.Min(hashes) != slices.Max(hashes) {
+	if len(nodeIDs) < len(state.Descriptor.Replicas) || len(hashes) == 0 {
 		return nil, errors.Join(failures...)
+	} else if slices.Min(hashes) != slices.Max(hashes) {
+		return nil, errors.New("its only hot copies are from release 0.4 and differ from each other, so none is used; restore the object")
 	} else if !request.acceptsUnverifiedCopies {
 		return nil, errors.New("its only hot copies are from release 0.4 and may lack writes; restore the object, or use them with `tierkv verify --accept-unverified-copies`")
 	}

@@ -9,7 +9,7 @@
 - The evictor counted them towards its target, and so evicted too little of other ranges.
 - The guard held them also for an object that they could not rebuild, and their comparison could never finish.
 
-**Fix.** The guard tells a delay from a block, which lasts until an outage ends or an operator acts. Blocked tables lower the backlog limit, and disk pressure looks for space elsewhere. In an outage the limit shows that from the start.
+**Fix.** The guard tells a delay from a block, which lasts until an outage ends or an operator acts. Blocked tables lower the backlog limit, and disk pressure looks for space elsewhere. In an outage the limit shows that from the start; otherwise `status` points to `verify`.
 An object that the copies cannot rebuild holds them only as long as it holds verified ones, and no longer makes `node wait-ready` wait.
 
 **Rejected.**

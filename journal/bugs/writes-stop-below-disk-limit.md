@@ -21,6 +21,8 @@ The manual's 76% left out the ballast and the checkpoints. `status` had a backlo
 
 **What has not changed.** The levels, and so the number of writes that a disk takes. The reserve is still a share of the limit, although a large disk could do with less.
 
+With a feed, a model-run check saw the backlog end at 167 to 170 MiB against a stated 150: a memtable's change table counts only after its flush. Writes thus go on a little longer than stated, and the manual says so.
+
 **Cost.** The reported limit varies with the memtables' overhead.
 
 **Tests.** `TestWritesStopAtBacklogLimitOfStatus` fails in all three cases without the fix. With `TestBacklogLimitFollowsFormulaOfManual` it replaces the known-issue test, which expected files of 95% of `disk_limit` at the refusal. Both fail if the files exceed `disk_limit`.

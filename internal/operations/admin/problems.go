@@ -141,6 +141,9 @@ func getQuorumAction(downNodes, blockingNodes []keyspace.NodeID) string {
 func (s *Status) checkStorage(problems *problemList) {
 	failingNodes := s.selectNodes(func(node *NodeInfo) bool { return node.ObjectStoreFailure != "" })
 	spaceAction := "Run `tierkv range tier --evict`, or raise the limit with `tierkv config set disk_limit SIZE`."
+	if len(s.selectNodes(func(node *NodeInfo) bool { return node.Load.IsAtDiskLimit && node.Load.PendingComparisonCount > 0 })) > 0 {
+		spaceAction = "Run `tierkv verify`: hot data of release 0.4 is not evicted while one of its objects is damaged."
+	}
 	if len(failingNodes) > 0 {
 		spaceAction = "Restore access to the bucket, or raise the limit with `tierkv config set disk_limit SIZE`."
 		problems.addFailure("object_store_failing", s.describeBucketFailure(failingNodes),

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -65,6 +66,9 @@ func TestHeldUnverifiedCopiesCountAgainstBacklogLimit(t *testing.T) {
 					if load := node.Load; load.IsAtDiskLimit && load.BacklogBytes < load.BacklogLimit {
 						t.Errorf("node %d refuses writes at a backlog of %d bytes, below its limit of %d", node.ID, load.BacklogBytes, load.BacklogLimit)
 					}
+				}
+				if problems := fmt.Sprint(c.GetStatus().ListProblems()); !isBucketDown && !strings.Contains(problems, "hot data of release 0.4") {
+					t.Errorf("the problems are %s, expected one that names the held data", problems)
 				}
 				c.Bucket.SetFaults(objstore.Faults{})
 				c.Sleep(time.Minute)

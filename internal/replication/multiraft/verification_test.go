@@ -139,6 +139,9 @@ func TestLostObjectIsRebuiltFromUnverifiedCopiesOnlyIfTheyAgree(t *testing.T) {
 					t.Errorf("the report is %+v", report)
 				}
 				if hasGap {
+					if problems := fmt.Sprint(c.FindProblems()); !strings.Contains(problems, "differ from each other") {
+						t.Errorf("verify reports %s, expected that the copies differ", problems)
+					}
 					c.RequireNoError(c.Bucket.Put(name, data, c.GetDeadline()))
 				}
 				c.EvictAll()

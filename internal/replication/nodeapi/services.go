@@ -169,7 +169,7 @@ type NodeLoad struct {
 	// HasErasedCheckpoints is set if another process has emptied a checkpoint file, so a restart retires the node.
 	HasErasedCheckpoints bool `cbor:"31,keyasint,omitempty"`
 	// PendingComparisonCount counts the replicas whose hot tables of release 0.4 await their comparison with the bucket.
-	PendingComparisonCount int `cbor:"-"`
+	PendingComparisonCount int `cbor:"73,keyasint,omitempty"`
 	// IsCatchingUp is set from a boot until the node holds the writes that it missed.
 	IsCatchingUp bool `cbor:"20,keyasint,omitempty"`
 	// Degradation is the node's verdict on itself.
