@@ -107,8 +107,12 @@ func (m *Manager) mustDelayRemoval(request removalCheck) (bool, error) {
 // One that does not answer, as under release 0.4, delays no move.
 func (s *hostedReplica) checkOutgoingCopies(joint *keyspace.Descriptor, remainingIDs []keyspace.NodeID) error {
 	m := s.worker.manager
+	// A range without objects, such as the system range, has nothing to check.
+	if state := s.getState(); state == nil || len(state.Manifest.Runs) == 0 {
+		return nil
+	}
 	for _, member := range joint.Replicas {
-		if member.Role != keyspace.RoleOutgoing || !m.IsNodeAlive(member.NodeID) || s.rangeID == keyspace.SystemRangeID {
+		if member.Role != keyspace.RoleOutgoing || !m.IsNodeAlive(member.NodeID) {
 			continue
 		}
 		request := removalCheck{s.rangeID, remainingIDs}
