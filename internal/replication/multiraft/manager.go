@@ -100,6 +100,7 @@ func (m *Manager) GetPeers() *peer.Manager { return m.peers }
 // Start adds the manager's methods to the complete registry and starts its tasks.
 func (m *Manager) Start(rangeReader nodeapi.RangeReader, methods *nodeapi.Registry) {
 	m.rangeReader.Store(rangeReader)
+	m.peers.FinishLoading()
 	m.methods = methods
 	m.registerMethods()
 	m.registerGauges()

@@ -127,7 +127,7 @@ func Open(options Options, records map[string][]byte, peerOptions peer.Options) 
 	peerOptions.RecoveredSequence = uint64(m.log.GetLastSequence())
 	peerOptions.GetSyncedSequence = func() uint64 { return uint64(m.log.GetSyncedSequence()) }
 	peerOptions.GetHealth, peerOptions.OnMessages, peerOptions.OnChange = m.getHealth, m.dispatchMessages, m.handlePeerEvent
-	peerOptions.AdoptFloors = m.adoptFloors
+	peerOptions.AdoptFloors, peerOptions.IsLoading = m.adoptFloors, true
 	if m.peers, err = peer.Start(peerOptions); err != nil {
 		return nil, err
 	}

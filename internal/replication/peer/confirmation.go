@@ -6,7 +6,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 )
 
-// peerRecordTimeouts is how long after a boot peers and the bucket have to present their records before other evidence
+// peerRecordTimeouts is how long after FinishLoading peers and the bucket have to present their records before other evidence
 // confirms the disk, in suspicion timeouts.
 const peerRecordTimeouts = 2
 
@@ -184,7 +184,15 @@ func (m *Manager) listSilentPeers() (silentPeers []*peerState, peerCount int) {
 // isPeerRecordPending reports whether a running peer may not have presented its record yet. It requires mutex.
 func (m *Manager) isPeerRecordPending(silentPeers []*peerState) bool {
 	mayObject := func(peer *peerState) bool { return peer.receivedTick == 0 && !peer.isSuspected.Load() }
-	return m.tick <= peerRecordTimeouts*m.timeoutTicks || slices.ContainsFunc(silentPeers, mayObject)
+	isLoading := m.options.IsLoading && !m.hasLoaded
+	return isLoading || m.tick <= m.loadedTick+peerRecordTimeouts*m.timeoutTicks || slices.ContainsFunc(silentPeers, mayObject)
+}
+
+// FinishLoading starts the time in which peers can present their records.
+func (m *Manager) FinishLoading() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.hasLoaded, m.loadedTick = true, m.tick
 }
 
 // IsUnopposed reports whether neither the machine nor a running peer has a record against the disk.

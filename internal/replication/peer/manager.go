@@ -70,6 +70,8 @@ type Manager struct {
 	// evidenceSource names the evidence for this disk that neither peers nor the machine gave, if there is any.
 	evidenceSource string
 	hasPeerList    bool
+	hasLoaded      bool
+	loadedTick     int64
 	outcome        bootOutcome
 	staleRecords   staleRecords
 }

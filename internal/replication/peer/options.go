@@ -108,6 +108,8 @@ type Options struct {
 	// IsNew is set if this process has just received the NodeID. Only then is the disk current without confirmation:
 	// a directory without a saved value may be a copy from the moment of joining.
 	IsNew bool
+	// IsLoading is set if the node can receive no heartbeat before it calls FinishLoading.
+	IsLoading bool
 	// Saved is the last value given to Save, or nil if there is none.
 	Saved []byte
 	// Save durably replaces that value. It must not advance the WAL sequence, or idle nodes would keep each other saving.
