@@ -37,6 +37,9 @@ Six processors use the idle time: the nodes are then 92% busy, with smaller batc
 So `parallelism` adds two processors, or one on two or three cores, while the process uses 72% of its cores and reads 10 MB/s for each, and for 3 s after that. Only the case of four cores was measured, and only with a fixed count.
 Under a CPU quota it adds none: the extra threads would run on other cores, exhaust the quota, and stop the whole process until the next period.
 
+**Many connections get none.** With 3,334 callers, each on its own connections, the extra threads raised p99 from 53, 39 and 50 ms to 76, 73 and 54, in alternating runs with and without `GOMAXPROCS=4`. Release 0.4 had 43 to 59 ms, and its client with the new nodes 60 to 105.
+Their reads have about 500 bytes, and those of the main job 5,000 or more, so the extra processors now need a mean of 1 KiB. On a quiet machine that gave 42, 41 and 57 ms against 76, 61 and 63, at 136,000 to 175,000 calls/s against 159,000 to 194,000.
+
 ## Wrong guesses
 
 - **Bursts of uploads saturate one node at a time**, since their guaranteed share grows to two cores. The jobs use hardly more in the slow intervals, and limiting their shares gained nothing.

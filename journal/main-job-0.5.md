@@ -82,7 +82,7 @@ One run each of `8c686dcd` and `364f55d9`, with everything on the disk. The host
 | Atomic reports at 600,000 puts/s: µs per put, p99 in ms | 18.1; 3,949 | 18.9; 2,040 |
 | A followed feed at 667,000: acknowledged, µs per put, lag p99 in ms | 628,112; 14.6; 651 | 662,284; 12.5; 228 |
 
-Three further alternating pairs of the shapes show **two regressions that are not fixed**. The host's wait was 17, 0.4 and 5 s for 0.5, and under 2 s for 0.4.
+Three further alternating pairs of the shapes showed two regressions. The host's wait was 17, 0.4 and 5 s for 0.5, and under 2 s for 0.4.
 
 | Shape | 0.4 | 0.5 |
 |---|---|---|
@@ -92,7 +92,8 @@ Three further alternating pairs of the shapes show **two regressions that are no
 | `read-mostly` | 790, 963, 921 | 557, 962, 737 |
 | `uniform` | 477, 557, 522 | 519, 486, 513 |
 
-The last three follow the host's wait; the quiet pair is within 13%. The causes were not sought. The extra processors and the client's new throttle are the first suspects.
+The last three follow the host's wait; the quiet pair is within 13%. The [extra processors](extra-processors.md#choice) caused that of `connections`, which is fixed.
+That of `bursts` did not repeat: 0.4 had 260, 268 and 255 ms, and 0.5 had 260, 569 and 191. Three runs with the client of 0.4 had 195 to 252 ms, and three without extra processors 213 to 279. The 569 is not explained.
 
 With `--workers=4`, one run of the main job had a p99 of 42, 11, 11 and 156 ms at 950,000, and then **14** and 2,114 ms at 1,100,000, with 35 and 1,039 ms/s of discards.
 One without the extra processors had 64 ms to 8.3 s at 950,000, with up to 26% of the cores waiting for the disk.
@@ -104,3 +105,16 @@ One without the extra processors had 64 ms to 8.3 s at 950,000, with up to 26% o
 1. **CPU.** At 1,100,000 the cores are 5% to 13% idle, and the profile is flat: no part has a sixth. An entry still touches about 100 cache lines. Dense positions, batched gets and dirty lists were not built.
 2. **Discards come back in an overload.** The two windows of 0.5 with the worst p99 had 767 and 1,368 ms of them a second, and 10% of the cores waited for the disk. Dead tables above 8% of the limit are freed without pauses, so an overload may feed itself. Cause and effect were not separated.
 3. **Garbage collections.** A node makes 40 MB/s of garbage from many small sources, and a cycle marks for about 200 ms, which a node above 80% cannot absorb.
+
+## After the limits on memory
+
+`c829263a` and `76ced944` alternated three times on a quiet machine, with a young cluster and windows of 15 s. No run had an error or a wrong answer.
+
+| Offered | Before: put p99, ms | After | Before: µs per put | After |
+|---|---|---|---|---|
+| 800,000, third window | 11, 14, 315 | 53, 7, 7 | 11.6, 11.5, 10.3 | 10.7, 11.6, 11.3 |
+| 950,000 | 25, 42, 25 | 26, 73, 108 | 10.8, 10.3, 10.5 | 10.3, 10.1, 10.0 |
+| 1,100,000 | 762, 2,327, 3,441 | 19, 44, 83 | 9.7, 9.1, 10.0 | 9.1, 9.7, 9.8 |
+
+The three overloaded runs had intervals of 5 s with 890 to 1,730 ms of discards a second, and the others at most 280, with the same code for freeing tables.
+That time adds up concurrent requests, of which an urgent pass has 32. Whether discards prolong an overload is still not separated.

@@ -91,3 +91,15 @@ Those machines wait 10 to 40 ms for a worker in ordinary operation, so the slowd
 **Both slowdowns are removed,** and the pace is that of 0.4 again: redundancy matters more than a few slow seconds.
 
 That costs latency on one-core nodes. At 60%, on a shared machine, nine seconds had a p99 of 1.1 to 1.5 s, and the catch-up took 26 s. Both survivors were already 89% to 98% busy before the return.
+
+Three four-core nodes on a real disk, with 12,000 ranges at 600,000 puts/s, alternated three times on a quiet machine. No put failed.
+
+| Build | Catch-up, s | Worst p99 of a second after the return, ms | Seconds with an interval of 100 ms above 150 ms, of 35 |
+|---|---|---|---|
+| `c829263a`, with the slowdowns | Over 35, 23, 30 | 225, 161, 350 | 5, 1, 4 |
+| `8835fed9`, without | 26, 23, 26 | 177, 146, 313 | 2, 1, 2 |
+
+The other seconds had 10 to 80 ms. The isolated slow ones look like the garbage collections above, but these runs did not record those.
+
+At 72% on one-core nodes, both builds still fail: the survivors were 90% to 100% busy during the outage, and p99 then reached 9 and 14 s, against 22 s for `c829263a`. The catch-up took 35 and 44 s, against 81.
+Those runs also revealed [elections at the return](bugs/slow-start-deposes-leaders.md), and precede that fix.
