@@ -222,7 +222,14 @@ func (c *client) drawLostMachines() (survivors []*machine) {
 
 func (c *client) recoverRanges(values map[string]history.ValueID, start history.Instant, restartLost func()) {
 	// A new command has the current addresses. The only survivor may have changed its own.
-	c.requireSuccess("the command", c.addClient("recoverer").newRecoveryClient().RecoverRanges(nil))
+	recoverer := c.addClient("recoverer")
+	err := recoverer.newRecoveryClient().RecoverRanges(nil)
+	if err != nil && strings.Contains(err.Error(), "drop could leave a part of an atomic write") {
+		// The operator follows the refusal's advice, and the checks then excuse no dropped put.
+		c.scenario.UncertainKeys = recovery.KeepUncertainKeys
+		err = recoverer.newRecoveryClient().RecoverRanges(nil)
+	}
+	c.requireSuccess("the command", err)
 	c.acceptRecoveredValues(values, start)
 	for _, m := range c.lostMachines {
 		if c.random.IntN(4) == 0 {
