@@ -47,3 +47,17 @@ During the catch-ups the mean machine had 0.9 idle cores, the node's process use
 ## A third run
 
 The question: do the fixes of these three ([leaders](leader-balance.md), [catch-up](zone-return.md)) hold at this size, beside the new memory budget? It has new machines and half of the schedule, so it can show a failure but no exact gain.
+
+`3b1b86df` ran once, for 63 core-hours. 235,827 writes were read back, and no answer was wrong. Five machines lost a core or more to their hosts for much of the run, and one over two.
+
+| Phase | Put p50, p99 | Failed puts | Unsent puts |
+|---|---|---|---|
+| Twice 120 s at 2,000,000 puts/s | 18, 178 ms; 20, 140 ms | 0 | 0 |
+| 30 s at 1,500,000 | 24, 125 ms | 0 | 0 |
+| A zone is down, 60 s | 49 ms, 9.1 s | 181 | 393,064 |
+| It returns, 180 s | 31 ms, 10.7 s | 229,118 | 1,198,509 |
+| All nodes lose power, 100 s | 56 ms, 23.7 s | **5,466,628** | 12,356,036 |
+
+- **Without a fault,** slow nodes led hundreds to a few thousand ranges instead of none or all, and no node refused writes for more than 40 s. The earlier runs' first 240 s had a p99 of 1.3 and 1.4 s.
+- **The zone** had caught up after 92 to 106 s, and p99 was under 1 s from 51 s after its return. The outage itself was an overload, with three of the 16 survivors slow.
+- **After the power loss,** half of the nodes had started after 9 s, confirmed their disks after 16 s and caught up after 19 s; the last after 17, 20 and 60 s. No put failed from 50 s on, but more failed than in either earlier run.
