@@ -8,7 +8,7 @@ Found by a model-run check of the batch fixes. The last release has it too.
 
 **Fix.** A RESP read that fails in the bucket lane is queued again if that lane has had a success since its start and within 2 s.
 
-**Left open then.** A single `GET` has no other reads that show progress, and can time out in that queue until the windows have shrunk ([fix](sudden-throttle-fails-single-reads.md)).
+**Still open.** A single `GET` has no other reads that show progress, and can time out in that queue until the windows have shrunk ([attempts](sudden-throttle-fails-single-reads.md)).
 
 **Cost.** An unreadable key among cold keys that keep being served fails only after those.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The first keys filled the window of bucket reads until their timeout.
 
-**Fix.** The refusal of a first attempt names the object that the key needs, in the response's existing `ResumeKey`, which release 0.4 ignores. A read that has lasted twice as long as the slowest recent success, and 250 ms, is overdue and leaves the window.
+**Fix.** The refusal of a first attempt names the object that the key needs, in the response's existing `ResumeKey`, which release 0.4 ignores. A read that has lasted twice as long as the slowest recent success, and 250 ms, is overdue and leaves the window, unless its object has served another read meanwhile. Without that exception, a steadily throttled bucket got a longer queue.
 Its object gets no further read, and other objects without a success get one. So a silent object takes one of a node's 256 overdue reads, however many keys it has. A slow or throttled bucket raises the threshold, so the window still holds there.
 
 **Rejected, not run.** Overdue reads without the object's name: 256 keys of one object would use them up. Cancelling them: the leader keeps each fetch for 30 s, and has a limit for all clients.

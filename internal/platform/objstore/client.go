@@ -192,7 +192,7 @@ func (c call) sendRequest(operation Operation, size int64, send func(deadline ti
 // requests that are about to be abandoned.
 func (c call) acquireSlot() (requestSlot, bool) {
 	margin := min(c.client.timeouts.getTimeout()/timeoutMargin, c.deadline.Sub(c.client.scheduler.Now())/2)
-	return c.client.limiter.acquireSlot(c.priority, c.objectName, c.startTime, c.deadline.Add(-margin), c.wasThrottled)
+	return c.client.limiter.acquireSlot(c.priority, c.objectName, c.deadline.Add(-margin), c.wasThrottled)
 }
 
 // sendAdmitted is sendRequest for a caller that holds a limiter slot, which it releases.

@@ -3,7 +3,6 @@ package objstore
 import (
 	"cmp"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 
@@ -39,8 +38,6 @@ const (
 	// so a slow tail or a sporadic 503 leaves it open, and a round trip in which all requests time out halves it.
 	throttlePenalty = 1
 	timeoutPenalty  = 0.5
-	// minBacklogAge is how much older than the newest waiter the oldest is in a backlog.
-	minBacklogAge = 500 * time.Millisecond
 )
 
 // classLimits bounds the requests in flight per priority, so that a background burst cannot fill the window.
@@ -61,57 +58,25 @@ type limiter struct {
 // waiterQueues alternates first attempts and retries, so that a throttled read does not wait for the whole queue again,
 // and the retries of a throttled prefix do not starve other reads.
 type waiterQueues struct {
-	firstAttempts, retries waiterQueue
+	firstAttempts, retries []sched.Signal
 	wasRetryLast           bool
 }
 
-func (q *waiterQueues) getQueue(isRetry bool) *waiterQueue {
+func (q *waiterQueues) getQueue(isRetry bool) *[]sched.Signal {
 	if isRetry {
 		return &q.retries
 	}
 	return &q.firstAttempts
 }
 
-func (q *waiterQueues) hasWaiters() bool {
-	return len(q.firstAttempts.waiters)+len(q.retries.waiters) > 0
-}
+func (q *waiterQueues) hasWaiters() bool { return len(q.firstAttempts)+len(q.retries) > 0 }
 
 // notifyNext requires hasWaiters.
 func (q *waiterQueues) notifyNext() {
-	q.wasRetryLast = len(q.firstAttempts.waiters) == 0 || len(q.retries.waiters) > 0 && !q.wasRetryLast
-	q.getQueue(q.wasRetryLast).takeNext().Notify()
-}
-
-// waiterQueue serves the oldest call first. With a backlog, it alternates between that and the newest, since the backlog
-// of a sudden throttle takes longer than the timeouts of the calls that follow it.
-type waiterQueue struct {
-	// waiters is ordered by startTime.
-	waiters       []waiter
-	wasNewestLast bool
-}
-
-type waiter struct {
-	signal    sched.Signal
-	startTime time.Time
-}
-
-func isBacklog(oldest, newest waiter) bool {
-	return newest.startTime.Sub(oldest.startTime) >= minBacklogAge
-}
-
-func (q *waiterQueue) addWaiter(added waiter) {
-	index := sort.Search(len(q.waiters), func(i int) bool { return q.waiters[i].startTime.After(added.startTime) })
-	q.waiters = slices.Insert(q.waiters, index, added)
-}
-
-func (q *waiterQueue) takeNext() sched.Signal {
-	oldest, newest := q.waiters[0], q.waiters[len(q.waiters)-1]
-	if q.wasNewestLast = !q.wasNewestLast && isBacklog(oldest, newest); q.wasNewestLast {
-		q.waiters = q.waiters[:len(q.waiters)-1]
-		return newest.signal
-	}
-	q.waiters = q.waiters[1:]
-	return oldest.signal
+	q.wasRetryLast = len(q.firstAttempts) == 0 || len(q.retries) > 0 && !q.wasRetryLast
+	queue := q.getQueue(q.wasRetryLast)
+	(*queue)[0].Notify()
+	*queue = (*queue)[1:]
 }
 
 func newLimiter(scheduler sched.Scheduler, maxRequestCount int) *limiter {
@@ -120,24 +85,23 @@ func newLimiter(scheduler sched.Scheduler, maxRequestCount int) *limiter {
 }
 
 // acquireSlot reports false if deadline passes before the request is admitted.
-func (l *limiter) acquireSlot(priority Priority, startTime, deadline time.Time, isRetry bool) bool {
+func (l *limiter) acquireSlot(priority Priority, deadline time.Time, isRetry bool) bool {
 	l.mutex.Lock()
 	if l.takeSlot(priority) {
 		l.mutex.Unlock()
 		return true
 	}
-	added := waiter{l.scheduler.NewSignal(), startTime}
-	queue := l.waiters[priority].getQueue(isRetry)
-	queue.addWaiter(added)
+	waiter, queue := l.scheduler.NewSignal(), l.waiters[priority].getQueue(isRetry)
+	*queue = append(*queue, waiter)
 	l.mutex.Unlock()
-	if added.signal.Wait(deadline) {
+	if waiter.Wait(deadline) {
 		return true
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	index := slices.Index(queue.waiters, added)
+	index := slices.Index(*queue, waiter)
 	if index >= 0 {
-		queue.waiters = slices.Delete(queue.waiters, index, index+1)
+		*queue = slices.Delete(*queue, index, index+1)
 	}
 	return index < 0
 }

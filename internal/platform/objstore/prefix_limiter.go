@@ -62,9 +62,9 @@ func (l *prefixLimiter) newSlot(priority Priority, objectName string) requestSlo
 }
 
 // acquireSlot reports false if deadline passes before the request is admitted.
-func (l *prefixLimiter) acquireSlot(priority Priority, objectName string, startTime, deadline time.Time, isRetry bool) (requestSlot, bool) {
+func (l *prefixLimiter) acquireSlot(priority Priority, objectName string, deadline time.Time, isRetry bool) (requestSlot, bool) {
 	slot := l.newSlot(priority, objectName)
-	return slot, l.acquireLimiters(slot, func(limiter *limiter) bool { return limiter.acquireSlot(priority, startTime, deadline, isRetry) })
+	return slot, l.acquireLimiters(slot, func(limiter *limiter) bool { return limiter.acquireSlot(priority, deadline, isRetry) })
 }
 
 // tryAcquireSlot is acquireSlot without waiting.

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 )
@@ -189,40 +188,4 @@ func (s sporadicThrottlingStore) Get(_ string, offset, length int64, deadline ti
 		return nil, objstore.ErrThrottled
 	}
 	return s.Store.Get("object", offset, length, deadline)
-}
-
-func TestBacklogOfASuddenThrottleDoesNotFailLaterReads(t *testing.T) {
-	for _, latency := range []time.Duration{200 * time.Microsecond, 10 * time.Millisecond, 100 * time.Millisecond} {
-		runSimulated(t, func(f clientFixture) {
-			// laterInterval is no multiple of the interval between two admitted requests, so the later reads have no advantage.
-			const backlogCount, laterCount, laterInterval = 1500, 100, 197 * time.Millisecond
-			f.store.SetFaults(objstore.Faults{LatencyP50: latency, Throttle: 40})
-			requireNoError(t, sched.RunParallel(f, backlogCount+laterCount, backlogCount+laterCount, func(index int) error {
-				if index < backlogCount {
-					return f.getObject(objstore.PriorityRead, 2*time.Minute)
-				}
-				f.Sleep(time.Second + time.Duration(index-backlogCount)*laterInterval)
-				return f.getObject(objstore.PriorityRead, 3*time.Second)
-			}))
-		})
-	}
-}
-
-func TestKnownIssueSuddenThrottleFailsSingleReads(t *testing.T) {
-	testcheck.ExpectTriggeredFailure(t, "a read times out in the middle of a backlog", func(isWithinBacklog bool) (hasFailed bool) {
-		runSimulated(t, func(f clientFixture) {
-			const backlogCount, arrivalInterval = 1500, 200 * time.Microsecond
-			f.store.SetFaults(objstore.Faults{LatencyP50: time.Millisecond, Throttle: 40})
-			requireNoError(t, sched.RunParallel(f, backlogCount, backlogCount, func(index int) error {
-				if f.Sleep(time.Duration(index) * arrivalInterval); index != backlogCount/2 {
-					return f.getObject(objstore.PriorityRead, 2*time.Minute)
-				} else if !isWithinBacklog {
-					f.Sleep(time.Second)
-				}
-				hasFailed = f.getObject(objstore.PriorityRead, 10*time.Second) != nil
-				return nil
-			}))
-		})
-		return hasFailed
-	})
 }

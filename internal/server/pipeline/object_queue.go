@@ -109,7 +109,10 @@ func (p *Pipeline) markOverdueReads() {
 		} else if now.Sub(s.startTime) < p.overdueDelay {
 			return
 		}
-		attempt.step.isOverdue = true
-		p.lanes[laneBucket].overdueCount++
+		// An object that has served another read meanwhile is only slow.
+		if o := attempt.step.object; o == nil || !o.stallTime.After(attempt.startTime) {
+			attempt.step.isOverdue = true
+			p.lanes[laneBucket].overdueCount++
+		}
 	}
 }

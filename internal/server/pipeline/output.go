@@ -40,7 +40,7 @@ type outputState struct {
 // admitWrite reports whether the write may start. Otherwise it moves s from the top of ready to heldWrites.
 func (p *Pipeline) admitWrite(s *Step) bool {
 	if p.options.Output == nil || p.admitCommands(s.command.index) {
-		s.SkipsBackoff = p.hasTimedOut && p.hasHeldWrite || p.options.Failures.isInFailedSpan(&s.Request) || p.isInStalledRange(&s.Request)
+		s.SkipsBackoff = p.hasTimedOut && p.hasHeldWrite || p.options.Failures.isInFailedSpan(&s.Request)
 		return true
 	}
 	p.hasHeldWrite = true

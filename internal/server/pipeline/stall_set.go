@@ -18,8 +18,8 @@ const (
 	minStalledTimeout = time.Second
 )
 
-// StallSet has the ranges and objects for which the steps of a caller's earlier pipelines have timed out, each with the time of
-// its first timeout. The commands that were already waiting then get only a short attempt there, so that a long input takes
+// StallSet has the ranges and objects for which the reads of a caller's earlier pipelines have timed out, each with the time of
+// its first timeout. The reads that were already waiting then get only a short attempt there, so that a long input takes
 // one Timeout. A success removes the entry. The zero value is empty, and a nil set stays empty.
 type StallSet struct {
 	ranges map[keyspace.RangeID]time.Time
@@ -69,7 +69,7 @@ func (p *Pipeline) recordStall(s *Step) {
 		if time.Until(s.Deadline) <= timeoutMargin && !p.isObjectStalled(s) {
 			addFirstTimeout(&stalls.objects, s.getObjectID())
 		}
-	case s.isLastAttempt, (s.Request.Kind.IsWrite() || s.lane == laneRetry) && time.Until(s.Deadline) <= timeoutMargin:
+	case s.isLastAttempt, s.lane == laneRetry && time.Until(s.Deadline) <= timeoutMargin:
 		addFirstTimeout(&stalls.ranges, s.Request.RangeID)
 	}
 }
@@ -90,15 +90,6 @@ func (p *Pipeline) loadEarlierStalls() {
 	if len(stalls.objects) >= minOutageObjectCount {
 		p.earlierStalls.outageTime = slices.MinFunc(slices.Collect(maps.Values(stalls.objects)), time.Time.Compare)
 	}
-}
-
-// isInStalledRange reports whether write gets only one attempt.
-func (p *Pipeline) isInStalledRange(write *kv.Request) bool {
-	if len(p.earlierStalls.ranges) == 0 {
-		return false
-	}
-	route := p.options.Router.GetDirectory().FindForRequest(write)
-	return route != nil && p.isRangeStalled(route.Descriptor.ID)
 }
 
 // isRangeStalled reports whether the range has timed out in an earlier pipeline, and has had no success since.

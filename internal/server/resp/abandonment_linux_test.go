@@ -198,21 +198,28 @@ func TestClosureBehindUnsentInputEndsRetries(t *testing.T) {
 	}
 }
 
-func TestWriteThatArrivesLateInATimeoutGetsItsOwn(t *testing.T) {
+func TestReadThatArrivesLateInATimeoutGetsItsOwn(t *testing.T) {
 	testcheck.SkipUnlessLong(t)
 	t.Parallel()
 	const timeout = 6 * time.Second
 	cluster := rpctest.StartCluster(t)
-	endOutage := startOutage(cluster)
+	var hasOutageEnded atomic.Bool
+	cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+		if call.Kind == kv.KindGet && call.RangeID != 0 && !hasOutageEnded.Load() {
+			call.Complete(kv.Response{Status: kv.StatusRetry})
+		} else {
+			call.Complete(serve())
+		}
+	})
 	connection := connectToServer(t.Context(), t, cluster, timeout)
-	_, firstErr := io.WriteString(connection, "SET a 1\n")
+	_, firstErr := io.WriteString(connection, encodeCommand(append([]string{"EXISTS"}, listKeys("a", 10)...)...))
 	time.Sleep(timeout * 3 / 4)
-	_, secondErr := io.WriteString(connection, "SET b 1\n")
+	_, secondErr := io.WriteString(connection, "EXISTS b\n")
 	replies := bufio.NewReader(connection)
 	_, readErr := replies.ReadString('\n')
 	testcheck.RequireNoError(t, firstErr, secondErr, readErr)
-	time.AfterFunc(timeout/20, endOutage)
-	if reply, err := replies.ReadString('\n'); reply != "+OK\r\n" {
-		t.Errorf("the second reply is %q with the error %v, expected +OK", reply, err)
+	time.AfterFunc(timeout/20, func() { hasOutageEnded.Store(true) })
+	if reply, err := replies.ReadString('\n'); reply != ":0\r\n" {
+		t.Errorf("the second reply is %q with the error %v, expected :0", reply, err)
 	}
 }

@@ -6,6 +6,10 @@ import (
 	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 )
 
+func TestKnownIssueUnreadableKeysDelayTheNextPart(t *testing.T) {
+	testcheck.ExpectFailure(t, isWriteDelayed(t, maxBatchLength), "a write of a healthy key starts only after the timeout of earlier reads")
+}
+
 func TestKnownIssueStopCutsPausedPipeline(t *testing.T) {
 	testcheck.ExpectTriggeredFailure(t, "a stop ends the connection between two parts of a pipeline", func(isPauseLong bool) bool {
 		pause := maxPipelinePause / 2

@@ -66,7 +66,7 @@ func repeatCommands(format string, count int) string {
 
 func TestPartsOfAPipelineShareOneTimeout(t *testing.T) {
 	const count = maxBatchLength
-	for _, failingCommand := range []string{"EXISTS silent%d\n", "EXISTS z%d\n", "SET z%d 1\n"} {
+	for _, failingCommand := range []string{"EXISTS silent%d\n", "EXISTS z%d\n"} {
 		runDuringOutage(t, time.Hour, func(sendPipeline func(string) int) {
 			startTime := time.Now()
 			errorCount := sendPipeline(repeatCommands(failingCommand+"EXISTS cold%[1]d\nSET hot%[1]d 1\nEXISTS hot%[1]d\n", count))
@@ -102,6 +102,14 @@ func TestUnreadableObjectFailsNoSlowReadOfALaterPart(t *testing.T) {
 	runDuringOutage(t, 0, func(sendPipeline func(string) int) {
 		if errorCount := sendPipeline("EXISTS silent\n" + repeatCommands("EXISTS hot%d\n", 5000) + repeatCommands("EXISTS slow%d\n", 200)); errorCount != 1 {
 			t.Errorf("%d commands failed, expected 1", errorCount)
+		}
+	})
+}
+
+func TestWritesOfLaterPartsOutlastAnOutageOfTheirRange(t *testing.T) {
+	runDuringOutage(t, DefaultTimeout*12/10, func(sendPipeline func(string) int) {
+		if errorCount := sendPipeline(repeatCommands("SET z%d 1\n", 4*maxBatchLength)); errorCount > maxBatchLength {
+			t.Errorf("%d writes failed, expected at most those of the first part", errorCount)
 		}
 	})
 }

@@ -59,6 +59,8 @@ func TestStopAnswersEveryCommand(t *testing.T) {
 				t.Error("the last command was executed without a reply")
 			} else if replyCount := strings.Count(replies, "\n"); replyCount != strings.Count(input, "\n") {
 				t.Errorf("%d commands have %d replies", strings.Count(input, "\n"), replyCount)
+			} else if refusalCount := strings.Count(replies, stoppingReply); okCount+refusalCount != replyCount {
+				t.Errorf("%d replies are neither OK nor the refusal of a command that had not started", replyCount-okCount-refusalCount)
 			}
 		})
 	}
