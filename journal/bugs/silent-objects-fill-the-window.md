@@ -11,7 +11,7 @@ Its object gets no further read, and other objects without a success get one. So
 
 **Rejected, not run.** Overdue reads without the object's name: 256 keys of one object would use them up. Cancelling them: the leader keeps each fetch for 30 s, and has a limit for all clients.
 
-**Limits.** A node that is waiting for over about 250 silent objects at once treats that as an outage, and so do its batches with their equal shares. Behind a leader of 0.4, each key counts as an object.
+**Still open.** On a bucket that is also slow or throttled, or was so in the last 20 s, no read becomes overdue in time (`TestKnownIssueUnreadableObjectsFailOtherColdKeysOfABatch`). A node that is waiting for over about 250 silent objects at once treats that as an outage, and so do its batches with their equal shares. Behind a leader of 0.4, each key counts as an object.
 
 **Cost.** In an outage a node has up to 256 more reads in flight. One object starts with at most 32 concurrent reads.
 

@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -26,6 +27,19 @@ func TestKnownIssueSuddenThrottleFailsSingleReads(t *testing.T) {
 			n.mutex.Unlock()
 			time.Sleep(500 * time.Millisecond)
 			hasFailed = n.runGets(listKeys("cold-single", 1)) == 0
+		})
+		return hasFailed
+	})
+}
+
+func TestKnownIssueUnreadableObjectsFailOtherColdKeysOfABatch(t *testing.T) {
+	testcheck.ExpectTriggeredFailure(t, "readable cold keys of a batch are not sent before its deadline", func(wasBucketSlow bool) (hasFailed bool) {
+		runWithNode(t, 0, 10, func(n *testNode) {
+			if n.namesObjects = true; wasBucketSlow {
+				n.responseTimes["cold-earlier/0"] = time.Now().Add(2 * time.Second)
+				n.runBatch(listKeys("cold-earlier", 5), testTimeout)
+			}
+			hasFailed = n.runBatch(slices.Concat(listObjectKeys("cold-silent", 10, 100), listKeys("cold", 100)), 3*time.Second) < 100
 		})
 		return hasFailed
 	})
