@@ -205,7 +205,7 @@ func openNodeListeners(options *nodeOptions, certificates *certificate.Source, m
 		}
 		maxCount := min(fileLimit.Cur/current.fileDivisor, server.MaxConnectionCount)
 		if current.listener == &listeners.node {
-			*current.listener = server.LimitNodeConnections(socket, int(maxCount), options.node.MemoryLimit, memoryBudget)
+			*current.listener = server.LimitNodeConnections(socket, int(maxCount), options.node.MemoryLimit, memoryBudget, listeners.hasTLS)
 		} else {
 			*current.listener = server.LimitConnections(socket, int(maxCount))
 		}

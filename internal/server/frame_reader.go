@@ -58,18 +58,26 @@ func (r *frameReader) readBuffered(output []byte) (count int, _ error) {
 				r.borrowedBuffer = readBuffers.Get().(*[readBufferSize]byte)
 			}
 			buffer = r.borrowedBuffer[:]
-		} else if r.borrowedBuffer != nil {
-			readBuffers.Put(r.borrowedBuffer)
-			r.borrowedBuffer, r.unread = nil, nil
+		} else {
+			r.returnBuffer()
 		}
 		r.lastReadSize, r.readError = r.source.Read(buffer)
 		r.unread = buffer[:r.lastReadSize]
 	}
-	if count = copy(output, r.unread); count == 0 {
+	if count = copy(output, r.unread); len(r.unread) == 0 {
+		// The context of a refused call can keep a closed connection until its deadline.
+		r.returnBuffer()
 		return 0, r.readError
 	}
 	r.unread = r.unread[count:]
 	return count, nil
+}
+
+func (r *frameReader) returnBuffer() {
+	if r.borrowedBuffer != nil {
+		readBuffers.Put(r.borrowedBuffer)
+		r.borrowedBuffer, r.unread = nil, nil
+	}
 }
 
 func (r *frameReader) Read(buffer []byte) (int, error) {

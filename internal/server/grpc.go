@@ -70,7 +70,7 @@ func NewGRPC(ctx context.Context, node Node, authenticator *auth.Authenticator) 
 	admitCall := func(ctx context.Context, info *tap.Info) (context.Context, error) {
 		connection, method, size := getConnection(ctx), info.FullMethodName, getCallMemorySize(info)
 		if !connection.admitSender(info.Header) {
-			return nil, status.Error(codes.Unavailable, "the node has too many connections")
+			return refusals.refuseCall(ctx, &connection.refusals, status.Error(codes.Unavailable, "the node has too many connections"))
 		}
 		err := cmp.Or(limiter.checkCall(ctx, method), connection.writes.checkCallCount(method), connection.batchGets.checkCallCount(method),
 			connection.calls.checkCall(method, size))

@@ -26,6 +26,8 @@ const (
 	// One whose progress is below minInputProgress in stallCheckCount checks is closed.
 	minFastProgress, slowCheckCount   = 256 << 10, 2
 	minInputProgress, stallCheckCount = 32 << 10, 120
+	// So is a slow one that keeps memory of a fast pool for overflowCheckCount checks, since the slow pool is full.
+	overflowCheckCount = 10
 )
 
 // inputPool bounds the messages of routers' streams from the arrival of their length until they are decoded. That depends
@@ -85,6 +87,16 @@ func (p *inputPool) acquireMemory(input *streamInput, size int64) bool {
 	return isAcquired
 }
 
+func (p *inputPool) tryAcquireMemory(input *streamInput, size int64) bool {
+	if !p.memory.TryAcquire(size) {
+		return false
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.heldSizes[input] += size
+	return true
+}
+
 func (p *inputPool) releaseMemory(input *streamInput, size int64) {
 	p.memory.Release(size)
 	p.mutex.Lock()
@@ -126,8 +138,8 @@ func (p *inputPool) monitorHolders() {
 				m.speed.progress, m.stall.progress = progress, progress
 			} else if m.stall.countChecks(progress, minInputProgress) == stallCheckCount {
 				input.connection.Abort()
-			} else if m.speed.countChecks(progress, minFastProgress) >= slowCheckCount {
-				input.leaveFastPool(p)
+			} else if count := m.speed.countChecks(progress, minFastProgress); count >= slowCheckCount && !input.leaveFastPool(p) && count == overflowCheckCount {
+				input.connection.Abort()
 			}
 			current[input] = m
 		}

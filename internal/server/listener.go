@@ -20,7 +20,7 @@ const (
 	// maxCandidateCount bounds the connections that wait to identify their sender.
 	maxCandidateCount = 256
 	// memoryPerClient is the part of the memory limit for each client of the node port. Its buffers, its stacks and
-	// the requests that it may always have in progress take up to a third of that.
+	// the requests that it may always have in progress take up to half of that.
 	memoryPerClient = 256 << 10
 )
 
@@ -33,11 +33,12 @@ func LimitConnections(listener *net.TCPListener, maxCount int) net.Listener {
 
 // LimitNodeConnections is LimitConnections for the node port, where clients must not exclude peers. It keeps a part of
 // maxCount for candidates: connections beyond the limit, which stay open until transport.AdmitConnection decides.
-// Clients are also bounded by memoryLimit, and by any reduction of it in budget, which may be nil.
-func LimitNodeConnections(listener *net.TCPListener, maxCount int, memoryLimit int64, budget *memorybudget.Budget) net.Listener {
+// Clients are also bounded by memoryLimit, and by the memory for all connections in budget, which may be nil.
+func LimitNodeConnections(listener *net.TCPListener, maxCount int, memoryLimit int64, budget *memorybudget.Budget, hasTLS bool) net.Listener {
 	candidateCount := min(max(maxCount/8, 1), maxCandidateCount)
 	limited := newLimitedListener(listener, maxCount-candidateCount, candidateCount)
-	limited.getMaxClientCount = func() int { return int(budget.ScaleLimit(memoryLimit) / memoryPerClient) }
+	limited.clients = budget.NewConnectionCounter(memoryPerClient/2, hasTLS)
+	limited.getMaxClientCount = func() int { return int(limited.clients.GetLimit(budget.ScaleLimit(memoryLimit) / memoryPerClient)) }
 	return limited
 }
 
@@ -52,6 +53,7 @@ type limitedListener struct {
 	*net.TCPListener
 	maxCount, candidateCount int
 	getMaxClientCount        func() int
+	clients                  *memorybudget.ConnectionCounter
 	startTime                time.Time
 
 	mutex       sync.Mutex
@@ -106,6 +108,8 @@ func (l *limitedListener) assignSlot(added *countedConnection) (excess *countedC
 	}
 	if l.connections[added] = struct{}{}; added.isNode {
 		l.nodeCount++
+	} else {
+		l.clients.Add(1)
 	}
 	return excess
 }
@@ -115,6 +119,8 @@ func (l *limitedListener) releaseSlot(connection *countedConnection) bool {
 	_, hasSlot := l.connections[connection]
 	if delete(l.connections, connection); hasSlot && connection.isNode {
 		l.nodeCount--
+	} else if hasSlot {
+		l.clients.Add(-1)
 	}
 	return hasSlot
 }

@@ -28,7 +28,7 @@ func (c frameChannel) HandleFrame([]byte) bool {
 
 // startFullNodePort serves a port with one slot, which a client has, and one candidate, which is silent.
 func startFullNodePort(t *testing.T, receiver transport.Receiver) (address string, silent net.Conn) {
-	listener := transport.SplitListener(LimitNodeConnections(rpctest.Listen(t).(*net.TCPListener), 2, 1<<30, nil), receiver, nil)
+	listener := transport.SplitListener(LimitNodeConnections(rpctest.Listen(t).(*net.TCPListener), 2, 1<<30, nil, false), receiver, nil)
 	address = listener.Addr().String()
 	node := &modelNode{Handler: kvtest.NewCluster(keyspace.ClusterID{1}, address).GetHandler(1), router: router.New(router.Options{Scheduler: sched.NewReal()})}
 	t.Cleanup(node.router.Close)

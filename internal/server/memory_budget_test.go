@@ -215,27 +215,50 @@ func TestCallsRefusedForTheirHeadersAreNotRetained(t *testing.T) {
 	}
 }
 
+func openTestInput(t *testing.T, pools inputPools) *streamInput {
+	socket, remote := net.Pipe()
+	ctx, cancel := context.WithCancel(t.Context())
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	go func() {
+		_, _ = io.Copy(io.Discard, remote)
+		cancel()
+	}()
+	connection := &grpcConnection{Conn: socket, frames: new(frameReader), account: responsebudget.New(sched.NewReal(), 0).OpenAccount(nil)}
+	return connection.openStreamInput(ctx, pools).Value(streamInputKey{}).(*streamInput)
+}
+
+func TestPausedSendersDelayOthersBriefly(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
+		budget := memorybudget.New(190 << 20)
+		t.Cleanup(func() {
+			if time.Sleep(time.Second); budget.GetUsedSize() != 0 {
+				t.Errorf("%d bytes remain reserved", budget.GetUsedSize())
+			}
+		})
+		pools := newInputPools(budget, sched.NewReal(), 256<<20)
+		partial := append(binary.BigEndian.AppendUint32([]byte{0}, kv.MaxValueSize), make([]byte, kv.MaxValueSize/2)...)
+		for range 40 {
+			input := openTestInput(t, pools)
+			go input.recordPayload(partial)
+		}
+		synctest.Wait()
+		startTime := time.Now()
+		if openTestInput(t, pools).recordPayload(partial); time.Since(startTime) > 8*time.Second {
+			t.Errorf("a message waited %s", time.Since(startTime))
+		}
+	})
+}
+
 func TestMessagesOnSlowLinksWaitOnlyForEachOther(t *testing.T) {
 	testcheck.RunInBubble(t, func(t *testing.T) {
 		pools, prefix := newInputPools(nil, sched.NewReal(), 128<<20), binary.BigEndian.AppendUint32([]byte{0}, kv.MaxValueSize)
-		openInput := func() *streamInput {
-			socket, remote := net.Pipe()
-			ctx, cancel := context.WithCancel(t.Context())
-			context.AfterFunc(ctx, func() { _ = socket.Close() })
-			go func() {
-				_, _ = io.Copy(io.Discard, remote)
-				cancel()
-			}()
-			connection := &grpcConnection{Conn: socket, frames: new(frameReader), account: responsebudget.New(sched.NewReal(), 0).OpenAccount(nil)}
-			return connection.openStreamInput(ctx, pools).Value(streamInputKey{}).(*streamInput)
-		}
 		// The slow pool has room for all but the last of these streams, which receive 64 KiB a second.
 		t.Cleanup(func() { time.Sleep(time.Second) })
 		var receivedSizes [9]atomic.Int64
 		var isStalled atomic.Bool
 		var inputs []*streamInput
 		for index := range receivedSizes {
-			input := openInput()
+			input := openTestInput(t, pools)
 			inputs = append(inputs, input)
 			go func() {
 				for input.recordPayload(prefix); t.Context().Err() == nil && (index > 0 || !isStalled.Load()); time.Sleep(time.Second / 4) {
@@ -246,7 +269,7 @@ func TestMessagesOnSlowLinksWaitOnlyForEachOther(t *testing.T) {
 			synctest.Wait()
 		}
 		startTime := time.Now()
-		if openInput().recordPayload(prefix); time.Since(startTime) > time.Second {
+		if openTestInput(t, pools).recordPayload(prefix); time.Since(startTime) > time.Second {
 			t.Errorf("a new message waited %s for those of slow streams", time.Since(startTime))
 		}
 		time.Sleep(10 * time.Second)
@@ -324,7 +347,7 @@ func TestLargeBatchesAreEncodedAndDecodedInParts(t *testing.T) {
 func TestMemoryLimitsClientsButNotNodes(t *testing.T) {
 	budget := memorybudget.New(2 << 20)
 	budget.FitHeap(1<<20, 0)
-	listener := LimitNodeConnections(rpctest.Listen(t).(*net.TCPListener), 100, 4*memoryPerClient, budget)
+	listener := LimitNodeConnections(rpctest.Listen(t).(*net.TCPListener), 100, 4*memoryPerClient, budget, false)
 	for index, step := range []struct{ isNode, isAdmitted bool }{{true, true}, {false, true}, {false, true}, {false, false}, {true, true}} {
 		dialed, err := net.Dial("tcp", listener.Addr().String())
 		testcheck.RequireNoError(t, err)

@@ -102,28 +102,40 @@ func (s *streamInput) acquireMessage(pool *inputPool, size int64) (_ heldMessage
 	return heldMessage{pool, size}, !s.isClosed
 }
 
-// leaveFastPool releases what an incomplete message holds of pool for the bytes that have not arrived, and for the first
-// ones, which memoryPerClient covers. The reader then moves the message before it accepts more.
-func (s *streamInput) leaveFastPool(pool *inputPool) {
+// leaveFastPool moves the received bytes of an incomplete message from pool to the slow one, without the first ones, which
+// memoryPerClient covers. It returns false if they do not fit. The reader reserves the rest before it accepts more.
+func (s *streamInput) leaveFastPool(pool *inputPool) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if pool == s.pools.slow || s.remainingSize == 0 || s.needsSlowPool || len(s.messages) == 0 {
-		return
+	if pool == s.pools.slow || s.remainingSize == 0 || len(s.messages) == 0 || s.messages[len(s.messages)-1].pool != pool {
+		return true
 	}
-	if last := &s.messages[len(s.messages)-1]; last.pool == pool {
-		keptSize := min(max(s.currentSize-s.remainingSize-maxSmallMessageSize, 0), last.size)
-		pool.releaseMemory(s, last.size-keptSize)
-		last.size, s.needsSlowPool, s.isSlow = keptSize, true, true
+	last := &s.messages[len(s.messages)-1]
+	keptSize := min(max(s.currentSize-s.remainingSize-maxSmallMessageSize, 0), last.size)
+	pool.releaseMemory(s, last.size-keptSize)
+	last.size, s.needsSlowPool, s.isSlow = keptSize, true, true
+	if keptSize > 0 && !s.pools.slow.tryAcquireMemory(s, keptSize) {
+		return false
 	}
+	pool.releaseMemory(s, keptSize)
+	last.pool = s.pools.slow
+	return true
 }
 
 // enterSlowPool requires the mutex.
 func (s *streamInput) enterSlowPool() {
+	slow, missingSize := s.pools.slow, min(s.currentSize, s.pools.slow.capacity)
+	if last := s.messages[len(s.messages)-1]; last.pool == slow {
+		missingSize -= last.size
+	}
 	// An incomplete message is released only with its stream.
-	if message, isAcquired := s.acquireMessage(s.pools.slow, s.currentSize); isAcquired {
+	if added, isAcquired := s.acquireMessage(slow, missingSize); isAcquired {
 		last := &s.messages[len(s.messages)-1]
-		last.pool.releaseMemory(s, last.size)
-		*last = message
+		if last.pool != slow {
+			last.pool.releaseMemory(s, last.size)
+			*last = heldMessage{pool: slow}
+		}
+		last.size += added.size
 	}
 	s.needsSlowPool = false
 }

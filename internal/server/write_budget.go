@@ -33,8 +33,8 @@ const (
 	writeStateSize = 1 << 10
 	// capacityPerCall is the part of a budget's capacity that allows one call, for its goroutines and its stream.
 	capacityPerCall = 8 << 10
-	// messageCopyCount covers the frames of a message, their contiguous copy and the decoded form, or later its forwarded copies.
-	messageCopyCount = 3
+	// messageCopyCount covers the frames of a message and its decoded form, or later that and its forwarded copy.
+	messageCopyCount = 2
 )
 
 var writeMethods = []string{
@@ -269,6 +269,8 @@ func addRefusals(description grpc.ServiceDesc) *grpc.ServiceDesc {
 		description.Methods[index].Handler = func(
 			service any, ctx context.Context, receive func(any) error, interceptor grpc.UnaryServerInterceptor,
 		) (any, error) {
+			// The timer of a call that is refused or reset would keep its context.
+			defer stopRequestTimer(ctx)
 			return method.Handler(service, ctx, func(message any) error { return receiveUnlessRefused(ctx, receive, message) }, interceptor)
 		}
 	}

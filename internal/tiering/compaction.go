@@ -358,6 +358,26 @@ func (it countingIterator) Next() bool {
 	return hasEntry
 }
 
+// lazyCountingIterator lets a merge read a block only once its keys are next. Otherwise each input would hold a value.
+type lazyCountingIterator struct {
+	table.LazyIterator
+	entryCount *int64
+}
+
+func (it lazyCountingIterator) Next() bool { return table.StepToEntry(it) }
+
+func (it lazyCountingIterator) Step() table.Position {
+	position := it.LazyIterator.Step()
+	if position == table.AtEntry {
+		*it.entryCount++
+	}
+	return position
+}
+
+func mayHaveLargeBlock(reference manifest.Reference) bool {
+	return reference.Table.Info.Size > maxRetainedBlockSize
+}
+
 // joinFragments replaces adjacent references to one table by one that encloses them, so that the table is read once.
 // gaps holds the keys between them, which are not visible.
 func joinFragments(run manifest.Run) (joined manifest.Run, gaps deletion.Map) {
@@ -382,7 +402,12 @@ func (r *inputReader) newMergedIterator(
 	chunkBytes := r.options.ObjectSize / 2 / int64(max(maxInputRunCount, len(runs)))
 	iterators := make([]table.Iterator, len(runs))
 	for i, run := range runs {
-		iterators[i] = countingIterator{r.openRun(run, deletions, chunkBytes), inputEntryCount}
+		entries := r.openRun(run, deletions, chunkBytes)
+		if lazy, isLazy := entries.(table.LazyIterator); isLazy && slices.ContainsFunc(run, mayHaveLargeBlock) {
+			iterators[i] = lazyCountingIterator{lazy, inputEntryCount}
+		} else {
+			iterators[i] = countingIterator{entries, inputEntryCount}
+		}
 	}
 	return table.Merge(table.Forward, iterators...)
 }

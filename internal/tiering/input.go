@@ -18,6 +18,9 @@ import (
 // loadConcurrency bounds the requests of one job.
 const loadConcurrency = 16
 
+// A block above maxRetainedBlockSize is neither read ahead nor kept after its decoding, since a job has 16 inputs or more.
+const maxRetainedBlockSize = 1 << 20
+
 // DamageError reports that the table of a reference is missing, truncated or corrupt.
 type DamageError struct {
 	Reference  manifest.Reference
@@ -83,7 +86,7 @@ type chunkSource struct {
 // requestChunk starts to read the blocks from queueIndex of cursor, if there are any.
 func (s *chunkSource) requestChunk(cursor *table.Cursor, queueIndex int) chunk {
 	blocks := cursor.PeekBlocks(queueIndex, s.chunkBytes)
-	if len(blocks) == 0 {
+	if len(blocks) == 0 || queueIndex > 0 && blocks[len(blocks)-1].Length > maxRetainedBlockSize {
 		return chunk{}
 	}
 	requested := chunk{unreadCount: len(blocks), data: sched.NewFuture[[]byte](s.Scheduler)}
@@ -103,8 +106,11 @@ func (s *chunkSource) ReadBlock(cursor *table.Cursor) (_ []byte, err error) {
 		}
 		s.next = s.requestChunk(cursor, s.current.unreadCount)
 	}
-	s.current.unreadCount--
-	return cursor.PeekBlock(0).Slice(s.data, s.current.offset), nil
+	stored := cursor.PeekBlock(0).Slice(s.data, s.current.offset)
+	if s.current.unreadCount--; s.current.unreadCount == 0 && len(stored) > maxRetainedBlockSize {
+		s.current, s.data = chunk{}, nil
+	}
+	return stored, nil
 }
 
 func (s *chunkSource) WrapError(err error) error { return err }

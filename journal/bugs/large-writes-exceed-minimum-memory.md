@@ -1,6 +1,6 @@
 # Writes of 4 MiB exceed the minimum `--memory-limit`
 
-Found by a model-run check of the limits. Open.
+Found by a model-run check of the limits. Fixed in part.
 
 **Symptom.** With 30 puts of 4 MiB in flight from one Go client and a limit of 128 MiB, the leader peaks at 160 to 172 MiB. A follower reached 142 MiB once.
 
@@ -22,4 +22,8 @@ On four cores the leader's anonymous memory fell from 131 to 112 MiB, in one run
 
 **Not tried.** Sharing one buffer between the stream, the log, the WAL and the send queues, which changes the ownership of buffers along the whole write path. A higher minimum would only withdraw the promise.
 
-**Test.** `TestKnownIssueLargeWritesExceedMinimumMemoryLimit` is expected to fail.
+**Second partial fix.** The [budget for all requests](../memory-budget.md) admits one large write at a time, and paces them while the heap is above its target. Tables no longer copy an incompressible value, the WAL copies it once less, and [compactions](compaction-holds-a-value-of-each-run.md) hold fewer.
+60 puts now peak at 111 to 114 MiB, and the anonymous memory of 100 at 75 MiB. Over 300 puts, some node reached 125 to 143 MiB in five runs, of which 40 MiB are the executable; profiles showed WAL groups of several values.
+A gRPC batch of 32 MiB exists as frames and as decoded values, and takes 138 to 145 MiB. At 256 MiB, 3,000 busy RESP connections and 900 gRPC clients took 264 MiB.
+
+**Tests.** `TestLargeWritesOfManyClientsFitMinimumCgroup` checks the anonymous memory. `TestKnownIssueLargestBatchesExceedMinimumMemoryLimit` is expected to fail.

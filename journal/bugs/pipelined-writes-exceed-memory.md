@@ -15,7 +15,7 @@ Found by a model-run check of the clients. `f6a8410` has it too.
 **Input buffers.** Each connection also had an input buffer of up to 128 KiB outside all budgets, so 1,000 connections took 288 MiB. Those buffers now share 1/32 of the limit, and a connection without one reads 16 KiB at a time.
 An idle connection also kept its previous buffer, of any size, through an empty slice of it. It now returns its buffer after 1 s, and the number of connections follows the memory limit (`TestInputBuffersOfManyConnectionsStayWithinMemoryLimit`).
 
-**Still open.** At 128 MiB, 1,000 connections that all write at once [take 151 MiB](small-writes-exceed-minimum-memory.md) (`TestKnownIssueBusyRedisConnectionsExceedMinimumMemoryLimit`).
+**Left open then.** At 128 MiB, 1,000 connections that all write at once [took 151 MiB](small-writes-exceed-minimum-memory.md), until [the budget for all requests](requests-together-exceed-memory.md).
 
 **Test.** `TestPipelinedWritesAreBoundedAndDoNotBlockOthers`.
 That test first required the excess in every run, and failed CI once: the peak depends on when the collector runs and on how many connections overlap. Both tests of the peak RSS now require only that the load without the trigger stays within the limit.

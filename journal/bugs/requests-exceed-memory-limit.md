@@ -10,7 +10,7 @@
 
 **Wrong guess.** With the count alone, the third load still took 341 and 542 MiB. gRPC does not cancel the context of a call that a tap refuses, so its timer stays until the call's deadline: 500 bytes for each refusal.
 The [limit on unary calls](unary-overload-loses-outcomes.md) had that cost too. Beyond a budget, a handler now refuses instead, and a connection with 16 such calls pauses its reading.
-Calls that a tap refuses for their credentials or cluster are still retained.
+Calls that a tap refuses for their credentials or cluster were retained until [a later fix](requests-together-exceed-memory.md).
 
 **Rejected.** One record with the set of skipped puts. Records are replicated state, so it needs a new format; the rate needs none.
 

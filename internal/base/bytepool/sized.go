@@ -16,13 +16,13 @@ type Sized[T any] struct {
 
 const (
 	minSharedBytes = 256 << 10
-	// The classes from minPaddedClass on have paddingCount more elements. A value of 4 MiB and its headers would otherwise take 8 MiB.
-	minPaddedClass, paddingCount = 22, 128 << 10
+	// The classes from minPaddedClass on are larger by 1/paddingDivisor. Values of 4 MiB and their headers would otherwise take twice their size.
+	minPaddedClass, paddingDivisor = 22, 32
 )
 
 func getClassCapacity(class int) int {
 	if class >= minPaddedClass {
-		return 1<<class + paddingCount
+		return 1<<class + 1<<class/paddingDivisor
 	}
 	return 1 << class
 }

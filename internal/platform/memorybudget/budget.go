@@ -19,6 +19,8 @@ const (
 	minTargetPercent, maxTargetPercent, burstSize = 55, 70, 32 << 20
 	// The capacity stays between these percentages of the soft limit.
 	minCapacityPercent, maxCapacityPercent = 5, 40
+	// Above largeSoftLimit, the fixed costs of a node are covered, and each byte adds extraCapacityPercent to the latter.
+	largeSoftLimit, extraCapacityPercent = 512 << 20, 20
 	// Above the target, caches and buffers shrink by a quarter for each measurement, down to minBufferPercent of their size.
 	// They grow by as many percent as the live heap is below spareHeapPercent of the target.
 	minBufferPercent, spareHeapPercent = 25, 90
@@ -37,7 +39,9 @@ type Budget struct {
 	bufferPercent atomic.Int64
 	// limitPercent is the part of initialLimit that the current soft limit is.
 	limitPercent atomic.Int64
-	initialLimit int64
+	// connectionSize is the sum of all ConnectionCounters.
+	connectionSize atomic.Int64
+	initialLimit   int64
 
 	mutex sync.Mutex
 	// resizers report false once their caches are gone.
@@ -55,7 +59,7 @@ func New(softLimit int64) *Budget {
 // FitHeap sets the capacity after a collection cycle has found liveSize bytes in use, including those of the requests.
 func (b *Budget) FitHeap(softLimit, liveSize int64) {
 	targetSize := max(softLimit/100*minTargetPercent, softLimit/100*maxTargetPercent-burstSize)
-	capacity, maxCapacity := targetSize-liveSize+b.usedSize.Load(), softLimit/100*maxCapacityPercent
+	capacity, maxCapacity := targetSize-liveSize+b.usedSize.Load(), softLimit/100*maxCapacityPercent+max(softLimit-largeSoftLimit, 0)/100*extraCapacityPercent
 	b.capacity.Store(min(max(capacity, softLimit/100*minCapacityPercent), maxCapacity))
 	b.maxCapacity.Store(maxCapacity)
 	b.spareSize.Store(min(capacity, maxCapacity))

@@ -102,3 +102,13 @@ func TestLargeRequestsOfEmptyAccountsAreBoundedAboveTheTarget(t *testing.T) {
 		t.Errorf("%d large requests were admitted, expected 3 and a small one", admittedCount)
 	}
 }
+
+func TestListenersShareTheMemoryForConnections(t *testing.T) {
+	budget := New(160 << 20)
+	plain, secure := budget.NewConnectionCounter(80<<10, false), budget.NewConnectionCounter(80<<10, true)
+	for _, step := range []struct{ addedCount, plainLimit, secureLimit int64 }{{0, 1600, 1024}, {1000, 1600, 524}, {1000, 1600, 200}, {-2000, 1600, 1024}} {
+		if plain.Add(step.addedCount); plain.GetLimit(1600) != step.plainLimit || secure.GetLimit(1600) != step.secureLimit {
+			t.Errorf("%+v gave the limits %d and %d", step, plain.GetLimit(1600), secure.GetLimit(1600))
+		}
+	}
+}

@@ -21,6 +21,8 @@ const (
 	// That covers its read and write buffers, its stack and its unreserved steps.
 	maxConnectionCount                   = 10_000
 	nodeMemorySize, connectionMemorySize = 64 << 20, 64 << 10
+	// busyConnectionSize is the part of connectionMemorySize that the heap holds.
+	busyConnectionSize = 56 << 10
 	// The connections beyond 1/compactDivisor of those that the memory allows are compact: they have smaller buffers and fewer unreserved steps.
 	compactDivisor, compactWriteBufferSize, compactUnreservedCount = 8, 2 << 10, 4
 	// idleTimeout is the longest wait for a command's first byte, and transferTimeout for the rest of it, or for the client to accept a part of a reply.

@@ -57,17 +57,20 @@ func serveSessions(
 	writeBudget := newWriteBudget(getWriteMemoryShare(memoryLimit, 16, maxWriteBudgetSize))
 	writeBudget.total = nodeBudget.NewSemaphore(scheduler, inputCopyCount, writeBudget.totalSize)
 	pipelineBudget := nodeBudget.NewSemaphore(scheduler, 1, getWriteMemoryShare(memoryLimit, 32, maxConnectionCount*pipelineBufferSize))
+	connections := nodeBudget.NewConnectionCounter(busyConnectionSize, authenticator != nil)
 	defer sessions.Wait()
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	for {
 		connection, err := listener.Accept()
 		switch {
-		case err == nil && sessionCount.Load() >= getConnectionLimit(nodeBudget.ScaleLimit(memoryLimit)):
+		case err == nil && sessionCount.Load() >= connections.GetLimit(getConnectionLimit(nodeBudget.ScaleLimit(memoryLimit))):
 			sessions.Go(func() { refuseConnection(connection) })
 		case err == nil:
 			isCompact := isCompactConnection(sessionCount.Add(1), nodeBudget.ScaleLimit(memoryLimit))
+			connections.Add(1)
 			sessions.Go(func() {
 				defer sessionCount.Add(-1)
+				defer connections.Add(-1)
 				// Closing a TLS connection can block.
 				account := clusterRouter.GetForwardingBudget().OpenAccount(func() { go connection.Close() })
 				defer account.Close()
