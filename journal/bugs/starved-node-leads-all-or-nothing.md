@@ -31,3 +31,5 @@ On three nodes of four cores at 500,000 puts/s, the stopped node waited about 12
 The earlier build returned 357 in its one quiet run, had a p99 of 70 ms, and lost them again. **So with this fault and idle peers, the result is still about none.** A stable part is shown in simulation, and on two cores.
 
 **Tests.** `TestStarvedNodeLeadsWhatItCanCarry`, `TestBurstsOfStarvationLeaveNoLongHold`, and "a third of the peers' requests" of `TestTransfersOfOneRound`.
+
+**A regression of this fix.** A second model-run test found that a round trip of 24 ms made idle peers count as busier, which lifted the bound after every relapse. Only their wait for a processor counts now (`TestDistantPeersDoNotLiftTheLimitAfterRelapses`).

@@ -116,12 +116,21 @@ func compareReports(cause Cause, self, peer *Report) (delay, peerDelay Milliseco
 
 // computePeerDelay returns the longest Typical delay, of any kind, that most peers reach.
 func computePeerDelay(peers []Report) Milliseconds {
+	return computePeerMedian(peers, func(r *Report) Milliseconds { return max(r.CPU.Typical, r.Disk.Typical, r.Network.Typical) })
+}
+
+// computePeerCPUDelay returns the Typical wait for a processor that most peers reach.
+func computePeerCPUDelay(peers []Report) Milliseconds {
+	return computePeerMedian(peers, func(r *Report) Milliseconds { return r.CPU.Typical })
+}
+
+func computePeerMedian(peers []Report, getDelay func(*Report) Milliseconds) Milliseconds {
 	if len(peers) < minPeerCount {
 		return 0
 	}
 	delays := make([]Delay, 0, 16)
 	for i := range peers {
-		delays = append(delays, Delay{Typical: max(peers[i].CPU.Typical, peers[i].Disk.Typical, peers[i].Network.Typical)})
+		delays = append(delays, Delay{Typical: getDelay(&peers[i])})
 	}
 	return selectMedian(delays).Typical
 }

@@ -37,7 +37,7 @@ func (l *leaderLimit) halveLimit(finding Finding, leaderShare float32) {
 	l.quietTicks, l.holdTicks = 0, min(computeHoldTicks(l.holdTicks, l.quietTicks), maxLimitHoldTicks)
 }
 
-// advanceTick takes the node's state, its Typical wait for a processor and the result of computePeerDelay.
+// advanceTick takes the node's state, its Typical wait for a processor and the result of computePeerCPUDelay.
 func (l *leaderLimit) advanceTick(state State, delay, peerDelay Milliseconds) {
 	l.quietTicks++
 	switch {

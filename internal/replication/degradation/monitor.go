@@ -255,7 +255,7 @@ func (m *monitor) updateVerdict() {
 		m.discardDelays()
 	}
 	verdict := m.tracker.advanceTick(finding, peerDelay)
-	m.limit.advanceTick(verdict.State, report.CPU.Typical, peerDelay)
+	m.limit.advanceTick(verdict.State, report.CPU.Typical, computePeerCPUDelay(m.peers))
 	m.verdict = m.limit.limitVerdict(verdict)
 	report.Verdict = m.verdict
 	m.PublishReport(report)

@@ -122,3 +122,20 @@ func TestDegradedNodeSparesAnOverloadedPeer(t *testing.T) {
 		}
 	})
 }
+
+func TestDistantPeersDoNotLiftTheLimitAfterRelapses(t *testing.T) {
+	runStarvedCluster(t, func(c *starvedCluster) {
+		for _, member := range c.Nodes {
+			c.SetLinkFaults(nodetest.LinkFaults{Delay: 12 * time.Millisecond}, member, c.Nodes...)
+		}
+		for range 4 {
+			c.getDelay = func(int) time.Duration { return 200 * time.Millisecond }
+			c.Sleep(2 * time.Second)
+			c.getDelay = func(int) time.Duration { return 0 }
+			c.Sleep(20 * time.Second)
+		}
+		if count := c.countLeaders(); count > usualLeaderCount/2 {
+			t.Errorf("after three relapses the node leads %d ranges, expected at most %d", count, usualLeaderCount/2)
+		}
+	})
+}
