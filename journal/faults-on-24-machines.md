@@ -61,3 +61,16 @@ The question: do the fixes of these three ([leaders](leader-balance.md), [catch-
 - **Without a fault,** slow nodes led hundreds to a few thousand ranges instead of none or all, and no node refused writes for more than 40 s. The earlier runs' first 240 s had a p99 of 1.3 and 1.4 s.
 - **The zone** had caught up after 92 to 106 s, and p99 was under 1 s from 51 s after its return. The outage itself was an overload, with three of the 16 survivors slow.
 - **After the power loss,** half of the nodes had started after 9 s, confirmed their disks after 16 s and caught up after 19 s; the last after 17, 20 and 60 s. No put failed from 50 s on, but more failed than in either earlier run.
+
+### Why more puts failed
+
+Of the puts due in the first two seconds after the power loss, 0.9 million failed in this run and 1.2 million with `c829263a`; the examples are mostly unknown outcomes after an expired stamp.
+The rest failed at 80,000 to 155,000 a second for most of 45 s, while 1.1 to 1.8 million a second were acknowledged.
+
+- **Seven machines lost 1.2 to 2.4 cores to their hosts in that period,** against one in the run of `c829263a`.
+- Three of them led 2,500 to 3,100 ranges each, which are offered 50,000 to 61,000 puts/s, and served 3,000 to 11,000 at the worst. That shortfall of about 150,000 a second matches the failures.
+- The only other error of puts among the examples is "the leader is overloaded". The router gives it at once to a write whose turn it predicts after the deadline, here 60 s. Such a write has no effect.
+- **They were not relieved for 30 s, which is open.** Their peers were working off the outage's backlog, with queue delays of 100 to 400 ms, so none counted as a receiver. The degradation monitor ignores processors until 5 s after a catch-up.
+  Queue delay cannot tell a slow node from a backlogged one. Comparing the answers per leadership could; that was not built, and has no test.
+
+This is an inference from rates. The recordings keep only ten errors each, and a refusal by the memory budget has the same message. Nothing points to the window of bytes in transit, but no run separated it.
