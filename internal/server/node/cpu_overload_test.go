@@ -155,3 +155,30 @@ func TestKnownIssueCPULossInOverloadLosesOutcomes(t *testing.T) {
 		return unknownCount > 0
 	})
 }
+
+// Queue delays cannot tell a slow node from one that only has a backlog.
+func TestKnownIssueOverloadedPeersRelieveNoSlowNode(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
+	t.Parallel()
+	testcheck.ExpectTriggeredFailure(t, "the slow node keeps its leaderships", func(arePeersOverloaded bool) (hasFailed bool) {
+		nodetest.Run(t, nodetest.Options{Settings: []string{"auto_split=false"}}, func(c *nodetest.Cluster) {
+			routers, slow, peerByteTime := prepareLimitedCluster(c), c.Nodes[2], cpuTimePerByte/4
+			if arePeersOverloaded {
+				peerByteTime = 2 * cpuTimePerByte
+			}
+			c.LimitEachCPU(func(member *nodetest.Member) time.Duration {
+				if member == slow {
+					return 6 * cpuTimePerByte
+				}
+				return peerByteTime
+			})
+			c.GoAfter(19*time.Second, func() {
+				leaderCount := slow.GetHost().GetNodeLoad().LeaderCount
+				t.Logf("the slow node leads %d ranges", leaderCount)
+				hasFailed = leaderCount >= openLoopRangeCount/len(c.Nodes)
+			})
+			offerPuts(c, routers, 2000, 20*time.Second)
+		})
+		return hasFailed
+	})
+}
