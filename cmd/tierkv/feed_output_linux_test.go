@@ -91,3 +91,19 @@ func TestFeedOutputRemovesOnlyTheUnfinishedBatchOfAKilledRun(t *testing.T) {
 		_ = file.Close()
 	}
 }
+
+// The file has no record of its last batch, as after a power loss.
+func TestKnownIssueUnrecordedBatchDividesWrite(t *testing.T) {
+	const first = `{"key":"m/2/a","value":"2","sequence":2}` + "\n"
+	const batch = first + `{"key":"m/2/b","value":"2","sequence":3}` + "\n"
+	file, err := os.Create(filepath.Join(t.TempDir(), "changes"))
+	testcheck.RequireNoError(t, err)
+	defer file.Close()
+	output := openFeedOutput(t.Context(), file)
+	defer output.close()
+	_, err = file.WriteString(batch[:len(first)+10])
+	testcheck.RequireNoError(t, err, output.writeLines([]byte(batch)))
+	actual, err := os.ReadFile(file.Name())
+	testcheck.RequireNoError(t, err)
+	testcheck.ExpectFailure(t, string(actual) == first+batch, "the file keeps a part of the write")
+}

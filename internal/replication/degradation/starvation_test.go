@@ -8,6 +8,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 )
 
@@ -138,4 +139,21 @@ func TestDistantPeersDoNotLiftTheLimitAfterRelapses(t *testing.T) {
 			t.Errorf("after three relapses the node leads %d ranges, expected at most %d", count, usualLeaderCount/2)
 		}
 	})
+}
+
+// The return of leaders stops at a lower delay than the one at which a node would shed them.
+func TestKnownIssueSteadyDelayKeepsLeadersAway(t *testing.T) {
+	var leaderCount int
+	runStarvedCluster(t, func(c *starvedCluster) {
+		getSteadyDelay := func(int) time.Duration { return 15 * time.Millisecond }
+		c.getDelay = getSteadyDelay
+		if counts := c.sampleLeaders(10); counts[9] < usualLeaderCount-2 {
+			t.Fatalf("the leader counts before the burst are %v, expected about %d", counts, usualLeaderCount)
+		}
+		c.getDelay = func(int) time.Duration { return 200 * time.Millisecond }
+		c.Sleep(2 * time.Second)
+		c.getDelay = getSteadyDelay
+		leaderCount = c.sampleLeaders(90)[89]
+	})
+	testcheck.ExpectFailure(t, leaderCount < usualLeaderCount/2, "the node has not regained its leaderships after 90 s")
 }
