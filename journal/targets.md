@@ -7,40 +7,46 @@ Each fix has a file in [bugs/](bugs/). "Checked" means that a second model-run t
 | IDs | State |
 |---|---|
 | L38, L39†, L42 to L51, L53 to L58, L60† to L63, L66, L68 to L73, L75†, L76†, L77, L78, L81 | Fixed and checked. The check did not use the triggers of L42, L43, L47 and L58, or a wrong date for L68. |
-| L37 | Fixed and checked three times. Unverified copies now rebuild an object only on an operator's request. The third check found that disk pressure evicted them meanwhile; that repair is not checked, and `status` shows such an object only after a collection cycle. |
-| L40, L41 | Fixed and checked twice. The last two repairs of the pipe into `batch write`, one for a killed `feed read`, are not checked. Open: with `--atomic`, the pipe stops at over 64 successive changes of one group. |
+| L37 | Fixed and checked five times. Unverified copies rebuild an object only on an operator's request. The last two checks found that held copies stalled writes, and that `recover range` used them; both are repaired and were retested. |
+| L40, L41 | Fixed and checked three times. Open: `GaplessFeedExceedsAtomicWrite`, and the wrong answer `UnrecordedBatchDividesWrite`. |
 | L52†, L59† | Fixed and checked twice. Not checked: the gap at 48 MiB, and the last repair of L59, for a client of 0.4. |
 | L64, L65 | The possible parts are fixed and checked; the journal argues why the rest has no fix. |
-| L67, L82† | Fixed and checked, also the [shared read](eviction-checks.md), whose result may be 10 minutes old. Open: `TableWithTombstonesIsNotRebuiltAboveImportedKey`. |
+| L67, L82† | Fixed and checked, also the [shared read](eviction-checks.md), whose result may be 10 minutes old. Moves dropped the last hot copies of a lost object; that is repaired, except in a bucket outage or if the outgoing voter is silent or runs 0.4. Open: `TableWithTombstonesIsNotRebuiltAboveImportedKey`. |
 | L74 | Fixed and checked. A deletion that reached no survivor and no cycle is now undone with a warning also where 0.4 demanded a choice. |
 | L79 | The possible part is fixed and checked. Its original script cannot pass. |
 | L80 | Fixed and checked for the WAL. The fix for checkpoints is not checked. |
 | S5 to S10 | Fixed and checked |
-| M5, M6, M8 | Fixed. M5 and M6 passed three times on a quiet machine, and M8 once. M6 still has stalled seconds, and M8 does not warm scans. |
-| M1, M4 | Fixed. M1's script passed twice and M4's once, not three times in a row. After an outage that filled the disks, p99 was within twice its earlier value after 15 s, with later spikes up to 138 ms. |
-| M7 | Changed, without a shown gain. A starved node still leads all or nothing, which has no known-issue test. Its script is `bench layout --fault slow`. |
-| M2 | Fixed in part ([runs](zone-return.md)). At 60% no put fails, but the worst second has 721 ms against a target of 150. At 72% the script passes only by its relative limit, with a p99 of 2.0 to 5.5 s. One run with nodes of four cores and a real disk, on a busy host, had 3.1 s and did not catch up in 47 s. Open: `ReturnedNodeRelievesOverloadSlowly`. |
-| M3 | Fixed in part ([runs](power-loss-recovery.md)). 24 nodes stall for 11.5 s instead of 36, and the script still fails. Six nodes at 60% on a real disk stall for 4.6 s. Open: `EvidenceGrowsWithCluster`. The run on separate machines is rehearsed, and not made. |
+| M1, M5, M6, M8 | Fixed; each script passed three times in a row. M6 still has stalled seconds, and M8 does not warm scans. |
+| M4 | Fixed, but not shown three times: its script passed once, and then failed twice at a load average of 110, with 36 and 1 failed puts. `c829263a` failed there with 133,906. |
+| M7 | Fixed in part, and checked. Leaders return to a starved node by feedback, which [24 machines](faults-on-24-machines.md) also showed. Beside idle peers it still settles near none. Open: `SteadyDelayKeepsLeadersAway`, a regression. |
+| M2 | Fixed in part ([runs](zone-return.md)). Nodes of four cores on a real disk had worst seconds of 177, 146 and 313 ms against a target of 150. The script passed twice at 60%, with worst seconds of 1.5 and 1.7 s, and not at 72%. On 24 machines a zone's loss at 1,500,000 puts/s is an overload, and its return failed 229,118 puts. Open: `OverloadedPeersRelieveNoSlowNode`. |
+| M3 | Fixed in part ([runs](power-loss-recovery.md)). The script passed once, with a stall of 9.9 s. On 24 machines the evidence takes 5 s instead of up to 47, but the backlog then fails puts for 50 s. Open: `EvidenceGrowsWithCluster`. |
 | H31, H35, H36†, H37 to H42, H44, H45, H47 | Fixed. H31's memory bound and H35 have no directed check. |
 | H43, H46 | Fixed in part: `ClaimOfCopyStopsMoveAfterCrash`, `IncompressibleExportKeepsMergedReplica` |
 | H6 | Refused at once; the limit stays |
 | H29, H30, H32 to H34, B24 | Fixed; each script passed three times, and H34's once. Only H30 had a check, which found that `Close` outlasted its timeout; that is repaired. |
-| H14 | Open, with a known-issue test |
+| H14, and one [memory budget](memory-budget.md) | Fixed in part, and checked. All kinds of request at once peak at 234 of 256 MiB instead of 948, and survive cgroups of 256 and 2,560 MiB. `BusyRedisConnectionsExceedMinimumMemoryLimit` is fixed. The tests of large writes and of the mixed load assert only anonymous memory. A cgroup that is lowered at run time was survived once, after two kills before the last repairs. The flush before a snapshot, the cap on cores and the guard of huge pages have no test. Open: `LargestBatchesExceedMinimumMemoryLimit`. |
 | B23, B25† to B36, B38 to B43† | Fixed. B40 doubles the time of a snapshot under steady range deletions. |
 | B37 | Gone with the support for nodes of 0.3 |
-| The 26 earlier known issues | `WaitingPipelinesConsumeCPU` is fixed, and `CPULossInOverloadLosesOutcomes` down to a third of the CPU time. The others are not started. |
-| Bugs without scripts | The first `status` after a kill and four items of the status page are fixed. Open without tests: sizes after a split, the "refused" count, a bucket outage shown as `unavailable`, the probe writes of `bench meters`, the log line for another cluster, and the changelog's note for 0.1. |
+| Earlier known issues, fixed | `WaitingPipelinesConsumeCPU`, `CrashDiscountsAbsentWitness`, `WitnessOfMovedPeerIsRefused` (no check on real processes), `CheckedSplitFollowsAbortedRestore`, `LaggingFullNodeBlocksKeyRotation`, `SlowClientsKeepLargeBatchesQueued`, `SlowReadersShortenMixedPipelines`. `WritesStopBelowDiskLimit` is resolved by stating one exact backlog limit; files still stop near 70% of `disk_limit`, and a feed overshoots by the memtables' size. |
+| Fixed in part, with a narrower row | `UnsplitReplicaBlocksRightHalf`†, `StopCutsLongPipeline`, `SplitsExceedLimitOfSmallFollower`, `UnreadableKeysDelayTheNextPart`, `UnreadableObjectsFailOtherColdKeysOfABatch`, `SuddenThrottleFailsSingleReads`, `CPULossInOverloadLosesOutcomes`. Two further steps for the pipelines caused regressions and were undone. |
+| Open, with an attempt or an argument in bugs/ | `RepairWaitsAfterPowerLoss`, `InheritedWritesExceedBallast`, `UpgradeNeedsFreeInodes`, `SlowWitnessStallsFullDisks`, `LateHalfCloseCountsAsTimeout`, `LostObjectOutlastsPrefixDeletions`. No helper has checked those arguments. `OldJoinedTableIsNotRebuiltAfterExpiry` was not tried. |
+| Outages that only the journal had | Fixed: a repair plan that kept a dead node, a slow `snapshot list`, and Raft snapshots that restarted at their first byte. In part: lapsing leases on a throttled bucket (1 of 1,200 schedules, so its test can still fail), and overflow objects on a slow bucket. |
+| New in the Go client | Fixed and checked: `Put` after `Close`, a busy key at the disk limit, and three failures of a backlog on a slow link. New and open: Python's keepalive on a slow link. |
+| Bugs without scripts | The first `status` after a kill, four items of the status page and the log line for another cluster are fixed. Open without tests: sizes after a split, the "refused" count, a bucket outage shown as `unavailable`, the probe writes of `bench meters`, and the changelog's note for 0.1. |
 
 New leads, from reading or from one run, without tests:
 
 - A pinned copy may delete its original's recovery points. Recovery's node methods are authorized only on arrival.
-- Each `BeginImport` voids its range's uploads and compactions, so a tenant could starve a shared range. `restore` may drop import records above a user's limit, and one tenant's client of 0.4 can block another's `import begin`.
+- `restore` may drop import records above a user's limit, and one tenant's client of 0.4 can block another's `import begin`.
 - `status` said `ok` 3 s after `verify` had found damaged checkpoints, and shows no mismatch of hot tables. `/readyz` does not wait for their comparison after an upgrade.
 - With stalled follower disks, a logged Redis write may become visible after its 10 s. A cycle that misses a range may clear `objects_lost`.
 - The simulator excuses errors that name an object which it has ever damaged, also after its restoration.
-- If a leader stalls during an urgent eviction, its followers evict unchecked after 1 s. An upgraded leader can have an object rebuilt by a node of 0.4, from unverified copies.
+- If a leader is slow during an urgent eviction, its followers evict unchecked after 1 s, as 0.4 always did. An upgraded leader can have an object rebuilt by a node of 0.4, from unverified copies.
 - Beside a node of 0.4, feed reads took 6 to 15 s around restarts, and one stalled for 30 s.
-- No directed test on real processes covers postponed follower work, a lost lease during a put batch, staged entries under partitions and power losses, or reused table files on XFS. The floors have no planted bug.
+- The floors have no planted bug, and a child that an enclosing replica drops gets none. Put batches under TLS and users have no directed test on real processes.
+- At 5 Mbit/s, a backlog of `PutIf` lost over 100,000 writes to timeouts in two of five runs. One run at 3 Mbit/s had 214 unknown outcomes, and a mixed load at 2,560 MiB had 42, without a fault.
+- `TestErasedReplicaRequestsDiscardedAnswersAgain` depends on its schedule. `TestRefusedWitnessStartsWithoutBootObject` no longer checks data; its former case does, in `TestMovedWitnessOfRollbackRestarts`.
 
 ## Performance
 
@@ -51,7 +57,7 @@ The layouts are those of [benchmark.md](../docs/benchmark.md).
 
 | | Target | State |
 |---|---|---|
-| G1 | Dense: 1,334,000 puts/s at p99 ≤ 20 ms in every steady window; p99 ≤ 10 ms at 667,000 | Missed, as is the step of 1,100,000. With the bucket off the nodes' disk, three windows of 15 s at 950,000 had a p99 of 27, 15 and 17 ms, against 86, 36 and 2,212 for 0.4. 800,000 had 8 to 34 ms. CPU per put at equal rates is unchanged ([runs, and what stands in the way](main-job-0.5.md)). Steady windows were not measured. **Regressed:** the p99 of the shapes `connections` (about double) and `bursts` (a quarter more). |
+| G1 | Dense: 1,334,000 puts/s at p99 ≤ 20 ms in every steady window; p99 ≤ 10 ms at 667,000 | Missed, as is the step of 1,100,000. With the bucket off the nodes' disk, three windows of 15 s at 950,000 had a p99 of 27, 15 and 17 ms, against 86, 36 and 2,212 for 0.4. 800,000 had 8 to 34 ms. CPU per put at equal rates is unchanged ([runs, and what stands in the way](main-job-0.5.md)). Steady windows were not measured. A later build had 26, 73 and 108 ms at 950,000 against 25, 42 and 25 for that one, and 19, 44 and 83 ms at 1,100,000 against seconds, with equal CPU per put; neither cause is known. The regression of the shape `connections` is fixed, for 14% fewer calls, and that of `bursts` did not repeat. |
 | G2 | Sparse: 667,000 puts/s | Missed: 667,000 had a p99 of 14 ms in a young window of 15 s, but 111 ms in a longer run. |
 | G3 | At 333,000 puts/s: put p50 3 ms, hot get p99 10 ms | Met in one young run: 2.3 and 3.7 ms. Not measured aged. |
 | G4 | One node fails: stalls of 500 ms (kill) or 1 s; p99 ≤ 20 ms within 3 s and during catch-up | Met for a kill and a pause in one young run, with stalls of 242 and 536 ms. Missed for a partition, whose catch-up had a p99 of 26 ms. |
@@ -78,7 +84,7 @@ The layouts are those of [benchmark.md](../docs/benchmark.md).
 | G25 | Atomic, newest-wins reports at 80% of plain puts | Not shown. At 667,000 puts/s they took 15.0 and 16.4 µs per put against 12.8, with a p99 of 2,474 and 127 ms in two short runs; 80% of that rate was not run. A kill stalled a range for 183 ms in a small run ([runs](atomic-writes.md)). |
 | G26 | A change feed with a lag of 250 ms | Catch-up is met, at 2.8 million changes/s in one run. Following is missed: the cluster held 529,000 puts/s, with a lag p99 of 6.5 s and 2.4 µs more per put. At 20,000 puts/s the lag is 220 ms ([feed](change-feed.md)). |
 | G27 | Import at 500,000 rows/s per core | 790,000 and 840,000 rows/s per core at 10 and 100 million rows, before the columnar codec, one run each. The command peaks at 435 and 495 MiB, the leader without a memory limit at 497 and 1,175 ([import](import.md)). No gRPC or Python calls. |
-| G28 | 4,170,000 puts/s on 24 machines, with the loss of a zone | Missed. 24 machines held 2,800,000 for a minute at a p99 of 114 ms. Twelve minutes at 2,000,000 had a p99 of seconds and 125,647 failed puts, on hosts that took up to 2.5 of a machine's 4 cores. At 1,500,000 a zone caught up in 91 s, with a p99 of 4.7 s and 134,008 failed puts. No answer was wrong ([runs and profiles](scale-out.md#release-04-on-separate-machines)). 600 local nodes saturate 32 cores before their ranges are split. |
+| G28 | 4,170,000 puts/s on 24 machines, with the loss of a zone | Missed. 24 machines held 2,800,000 for a minute at a p99 of 114 ms. Twelve minutes at 2,000,000 had a p99 of seconds and 125,647 failed puts, on hosts that took up to 2.5 of a machine's 4 cores. At 1,500,000 a zone caught up in 91 s, with a p99 of 4.7 s and 134,008 failed puts. 0.5 held 2,000,000 for four minutes at 140 to 178 ms, and [still fails puts in both faults](faults-on-24-machines.md). No answer was wrong ([runs and profiles](scale-out.md#release-04-on-separate-machines)). 600 local nodes saturate 32 cores before their ranges are split. |
 | G29 | A node replaced in 15 s; a collection cycle at 2.5 PB in 10 minutes | The cycle is met in simulation: 3.5 minutes of requests and 175 MB. A replaced node with 10 GB was redundant again after 10.8 s, in one run. |
 
 ## Other goals
@@ -98,10 +104,7 @@ The layouts are those of [benchmark.md](../docs/benchmark.md).
 
 None is known to lose data.
 
-- On separate machines, a degraded node leads nothing for minutes while its peers overload, and one overloaded node can go unrelieved for a minute. A power loss of all nodes under load takes 90 s or more to recover from ([runs](scale-out.md#release-04-on-separate-machines)).
-- A repair of a range with a surplus voter can [keep a node that has just died](bugs/ready-before-repair-of-retired-node.md), and is then retried for 20 s or more.
 - The first window of a cluster of 30 local nodes has a p99 of 1.5 to 2.9 s, in 0.3 too. The cause is unknown.
-- On a throttled and failing bucket without the system range, [leases lapse more often](bugs/claim-renewals-starve-leases.md) than in 0.3.
 - The simulator allows but does not require the tombstone of a failed deletion under an import. Its check of oscillating leaders counts the elections beside a term gap as one.
 - The RESP tests of large writes and of stops run without the pause monitor, so they no longer detect a false pause.
 - Some simulated tests may depend on their seed. Six such set-ups are repaired, after the suites had run with two other seeds.
