@@ -11,7 +11,7 @@ Each fix has a file in [bugs/](bugs/). "Checked" means that a second model-run t
 | L40, L41 | Fixed and checked three times. Open: `GaplessFeedExceedsAtomicWrite`, and the wrong answer `UnrecordedBatchDividesWrite`. |
 | L52†, L59† | Fixed and checked twice. Not checked: the gap at 48 MiB, and the last repair of L59, for a client of 0.4. |
 | L64, L65 | The possible parts are fixed and checked; the journal argues why the rest has no fix. |
-| L67, L82† | Fixed and checked, also the [shared read](eviction-checks.md), whose result may be 10 minutes old. Moves dropped the last hot copies of a lost object; that is repaired, except in a bucket outage or if the outgoing voter is silent or runs 0.4. Open: `TableWithTombstonesIsNotRebuiltAboveImportedKey`. |
+| L67, L82† | Fixed and checked, also the [shared read](eviction-checks.md), whose result may be 10 minutes old. Moves dropped the last hot copies of a lost object; that is repaired in part. Open: **the loss `RemovedReplicaDeletesLastCopies`**, and `TableWithTombstonesIsNotRebuiltAboveImportedKey`. |
 | L74 | Fixed and checked. A deletion that reached no survivor and no cycle is now undone with a warning also where 0.4 demanded a choice. |
 | L79 | The possible part is fixed and checked. Its original script cannot pass. |
 | L80 | Fixed and checked for the WAL. The fix for checkpoints is not checked. |
@@ -32,6 +32,7 @@ Each fix has a file in [bugs/](bugs/). "Checked" means that a second model-run t
 | Fixed in part, with a narrower row | `UnsplitReplicaBlocksRightHalf`†, `StopCutsLongPipeline`, `SplitsExceedLimitOfSmallFollower`, `UnreadableKeysDelayTheNextPart`, `UnreadableObjectsFailOtherColdKeysOfABatch`, `SuddenThrottleFailsSingleReads`, `CPULossInOverloadLosesOutcomes`. Two further steps for the pipelines caused regressions and were undone. |
 | Open, with an attempt or an argument in bugs/ | `RepairWaitsAfterPowerLoss`, `InheritedWritesExceedBallast`, `UpgradeNeedsFreeInodes`, `SlowWitnessStallsFullDisks`, `LateHalfCloseCountsAsTimeout`, `LostObjectOutlastsPrefixDeletions`. No helper has checked those arguments. `OldJoinedTableIsNotRebuiltAfterExpiry` was not tried. |
 | Outages that only the journal had | Fixed: a repair plan that kept a dead node, a slow `snapshot list`, and Raft snapshots that restarted at their first byte. In part: lapsing leases on a throttled bucket (1 of 1,200 schedules, so its test can still fail), and overflow objects on a slow bucket. |
+| New and open, without tests | Regressions: 40 slow senders starve other large frames at 256 MiB (the FIFO of the large input pool in `stream_input.go`), and a resumed `MGET` is cut at a lost quorum. Also a slow TLS pipeline at a stop (`detectStream`). |
 | New in the Go client | Fixed and checked: `Put` after `Close`, a busy key at the disk limit, and three failures of a backlog on a slow link. New and open: Python's keepalive on a slow link. |
 | Bugs without scripts | The first `status` after a kill, four items of the status page and the log line for another cluster are fixed. Open without tests: sizes after a split, the "refused" count, a bucket outage shown as `unavailable`, the probe writes of `bench meters`, and the changelog's note for 0.1. |
 

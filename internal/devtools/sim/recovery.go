@@ -81,9 +81,10 @@ func (c *client) checkRecoveries() error {
 		{"range after an expiry", (*client).recoverMajorityAfterExpiry}, {"cluster", (*client).recoverCluster},
 	} {
 		c.logger.Info("fault: recovery of a " + step.name)
-		start := c.groups.TakePosition()
+		start, choice := c.groups.TakePosition(), c.scenario.UncertainKeys
 		step.run(c)
 		c.auditor.resumeGroups(start, strings.HasPrefix(step.name, "range") && c.scenario.UncertainKeys == recovery.DropUncertainKeys)
+		c.scenario.UncertainKeys = choice
 		c.requireSuccess("resuming retention", c.waitUntil(c.auditor.resumeRetention))
 		c.requireSuccess("read-back", c.auditor.readAllKeys())
 		c.requireSuccess("feeds", c.auditor.checkFeedsAfterRecovery(step.name != "span"))

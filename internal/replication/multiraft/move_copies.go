@@ -34,18 +34,18 @@ type removalCheck struct {
 	RemainingIDs []keyspace.NodeID `cbor:"2,keyasint"`
 }
 
-// mayDropCopies waits for the guard's checks as long as the bucket works, however slowly.
-func (m *Manager) mayDropCopies(eviction nodeapi.Eviction) bool {
-	cause := nodeapi.EvictionByRequest
-	if m.IsBucketHealthy != nil && m.IsBucketHealthy() {
-		cause = nodeapi.EvictionByAge
-	}
+func (m *Manager) mayDropCopies(cause nodeapi.EvictionCause, eviction nodeapi.Eviction) bool {
 	return m.evictionGuard == nil || m.evictionGuard(cause, []nodeapi.Eviction{eviction})[0] == nodeapi.EvictionAllowed
 }
 
 // checkOmission covers the uploaded tables that a new replica has no room for, since their sender may be removed next.
+// It waits for the checks only while the bucket works, so that a repair continues in an outage.
 func (m *Manager) checkOmission(state *rangestate.State, offered *replicarecord.Hot, evictedAfter deletion.Map) error {
-	if offered.DiffersFromBucket || m.mayDropCopies(nodeapi.Eviction{State: state, Before: offered.EvictedGenerations, After: evictedAfter}) {
+	cause := nodeapi.EvictionByRequest
+	if m.IsBucketHealthy != nil && m.IsBucketHealthy() {
+		cause = nodeapi.EvictionByAge
+	}
+	if offered.DiffersFromBucket || m.mayDropCopies(cause, nodeapi.Eviction{State: state, Before: offered.EvictedGenerations, After: evictedAfter}) {
 		return nil
 	}
 	return fmt.Errorf("node %d has no room for the uploaded tables of range %d, whose objects are not checked or rebuilt yet", m.NodeID, state.Descriptor.ID)
@@ -86,7 +86,7 @@ func (m *Manager) mustDelayRemoval(request removalCheck) (bool, error) {
 	lastCopies := *state
 	lastCopies.Manifest.Runs = nil
 	for reference := range state.Manifest.ListReferences() {
-		hasCopies := func(evicted deletion.Map) bool { return reference.HasHotCopies(evicted, state.GenerationFloors) }
+		hasCopies := func(evicted deletion.Map) bool { return reference.CanBeRebuilt(evicted, state.GenerationFloors) }
 		if hasCopies(evicted) && !slices.ContainsFunc(remaining, hasCopies) {
 			lastCopies.Manifest.Runs = append(lastCopies.Manifest.Runs, manifest.Run{*reference})
 		}
@@ -94,10 +94,10 @@ func (m *Manager) mustDelayRemoval(request removalCheck) (bool, error) {
 	if len(lastCopies.Manifest.Runs) == 0 {
 		return false, nil
 	}
-	// The guard keeps the results of its reads for the next call.
+	// This waits out an outage too, in which these are the only readable copies. The guard keeps the results of its reads for the next call.
 	isAllowed := sched.NewFuture[bool](m.Scheduler)
 	m.Scheduler.Go(func() {
-		isAllowed.Resolve(m.mayDropCopies(nodeapi.Eviction{State: &lastCopies, Before: evicted, After: allGenerations}), nil)
+		isAllowed.Resolve(m.mayDropCopies(nodeapi.EvictionByAge, nodeapi.Eviction{State: &lastCopies, Before: evicted, After: allGenerations}), nil)
 	})
 	mayDrop, _ := isAllowed.Wait(m.getDeadline(stepTimeout))
 	return !mayDrop, nil
