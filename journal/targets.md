@@ -30,7 +30,7 @@ Each fix has a file in [bugs/](bugs/). "Checked" means that a second model-run t
 | B37 | Gone with the support for nodes of 0.3 |
 | Earlier known issues, fixed | `WaitingPipelinesConsumeCPU`, `CrashDiscountsAbsentWitness`, `WitnessOfMovedPeerIsRefused` (no check on real processes), `CheckedSplitFollowsAbortedRestore`, `LaggingFullNodeBlocksKeyRotation`, `SlowClientsKeepLargeBatchesQueued`, `SlowReadersShortenMixedPipelines`. `WritesStopBelowDiskLimit` is resolved by stating one exact backlog limit; files still stop near 70% of `disk_limit`, and a feed overshoots by the memtables' size. |
 | Fixed in part, with a narrower row | `UnsplitReplicaBlocksRightHalf`†, `StopCutsLongPipeline`, `SplitsExceedLimitOfSmallFollower`, `UnreadableKeysDelayTheNextPart`, `UnreadableObjectsFailOtherColdKeysOfABatch`, `SuddenThrottleFailsSingleReads`, `CPULossInOverloadLosesOutcomes`. Two further steps for the pipelines caused regressions and were undone. |
-| Open, with an attempt or an argument in bugs/ | `RepairWaitsAfterPowerLoss`, `InheritedWritesExceedBallast`, `UpgradeNeedsFreeInodes`, `SlowWitnessStallsFullDisks`, `LateHalfCloseCountsAsTimeout`, `LostObjectOutlastsPrefixDeletions`. No helper has checked those arguments. `OldJoinedTableIsNotRebuiltAfterExpiry` was not tried. |
+| Open, with an attempt or an argument in bugs/ | `RepairWaitsAfterPowerLoss`, `InheritedWritesExceedBallast`, `UpgradeNeedsFreeInodes`, `SlowWitnessStallsFullDisks`, `LateHalfCloseCountsAsTimeout`, `LostObjectOutlastsPrefixDeletions`. No second model has checked those arguments. `OldJoinedTableIsNotRebuiltAfterExpiry` was not tried. |
 | Outages that only the journal had | Fixed: a repair plan that kept a dead node, a slow `snapshot list`, and Raft snapshots that restarted at their first byte. In part: lapsing leases on a throttled bucket (1 of 1,200 schedules, so its test can still fail), and overflow objects on a slow bucket. |
 | New and open, without tests | Regressions: 40 slow senders starve other large frames at 256 MiB (the FIFO of the large input pool in `stream_input.go`), and a resumed `MGET` is cut at a lost quorum. Also a slow TLS pipeline at a stop (`detectStream`). |
 | New in the Go client | Fixed and checked: `Put` after `Close`, a busy key at the disk limit, and three failures of a backlog on a slow link. New and open: Python's keepalive on a slow link. |
