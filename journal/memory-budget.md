@@ -1,7 +1,7 @@
 # One memory budget for all requests
 
 **Problem.** Each earlier fix gave one interface shares of `--memory-limit`. Their sum was several times the limit, and nothing bounded the streams of many Go clients.
-With all kinds of request at once (`TestAllKindsOfRequestStayWithinMemoryLimit`), three nodes with a limit of 256 MiB peaked at 948, 501 and 552 MiB.
+With all kinds of request at once (`TestKnownIssueMixedLoadExceedsMemoryLimit`), three nodes with a limit of 256 MiB peaked at 948, 501 and 552 MiB.
 
 | Option | Verdict |
 |---|---|

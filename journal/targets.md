@@ -25,7 +25,7 @@ Each fix has a file in [bugs/](bugs/). "Checked" means that a second model-run t
 | H43, H46 | Fixed in part: `ClaimOfCopyStopsMoveAfterCrash`, `IncompressibleExportKeepsMergedReplica` |
 | H6 | Refused at once; the limit stays |
 | H29, H30, H32 to H34, B24 | Fixed; each script passed three times, and H34's once. Only H30 had a check, which found that `Close` outlasted its timeout; that is repaired. |
-| H14, and one [memory budget](memory-budget.md) | Fixed in part, and checked. All kinds of request at once peak at 234 of 256 MiB instead of 948, and survive cgroups of 256 and 2,560 MiB. `BusyRedisConnectionsExceedMinimumMemoryLimit` is fixed. The tests of large writes and of the mixed load assert only anonymous memory. A cgroup that is lowered at run time was survived once, after two kills before the last repairs. The flush before a snapshot, the cap on cores and the guard of huge pages have no test. Open: `LargestBatchesExceedMinimumMemoryLimit`. |
+| H14, and one [memory budget](memory-budget.md) | Fixed in part, and checked. All kinds of request at once peak at 224 to 319 MiB with a limit of 256, instead of 948, and survived cgroups of 256 and 2,560 MiB. `BusyRedisConnectionsExceedMinimumMemoryLimit` is fixed. The test of large writes asserts only anonymous memory. A cgroup that is lowered at run time was survived once, after two kills before the last repairs. The flush before a snapshot, the cap on cores and the guard of huge pages have no test. Open: `LargestBatchesExceedMinimumMemoryLimit`, and `MixedLoadExceedsMemoryLimit`, whose test is intermittent and asserts only 1.5 times the limit. |
 | B23, B25† to B36, B38 to B43† | Fixed. B40 doubles the time of a snapshot under steady range deletions. |
 | B37 | Gone with the support for nodes of 0.3 |
 | Earlier known issues, fixed | `WaitingPipelinesConsumeCPU`, `CrashDiscountsAbsentWitness`, `WitnessOfMovedPeerIsRefused` (no check on real processes), `CheckedSplitFollowsAbortedRestore`, `LaggingFullNodeBlocksKeyRotation`, `SlowClientsKeepLargeBatchesQueued`, `SlowReadersShortenMixedPipelines`. `WritesStopBelowDiskLimit` is resolved by stating one exact backlog limit; files still stop near 70% of `disk_limit`, and a feed overshoots by the memtables' size. |
