@@ -88,33 +88,41 @@ func TestFeedPartsShareAPipeWithoutSplicingLines(t *testing.T) {
 func TestAtomicBatchRefusesTheLastWriteOfAFullFeedFile(t *testing.T) {
 	c := startGroupCluster(t)
 	c.runCommand("feed", "create", "all")
-	// The lines have 64 bytes, so the limit on the file's size cuts a write of three at the end of a line.
+	// The lines have 64 bytes in a file, so both limits on its size would cut a write of three at the end of a line.
 	var lines []string
 	for index := range 300 {
-		lines = append(lines, fmt.Sprintf(`{"key":"m/%04d/%d","value":"012345678901"}`, index/3, index%3))
+		lines = append(lines, fmt.Sprintf(`{"key":"m/%04d/%d","value":"01234567890"}`, index/3, index%3))
 	}
 	c.tryAtomicBatch(lines...).requireSuccess(t)
+	t.Run("at a sector without attribute", func(t *testing.T) { checkFullFeedFile(t, c, "512", false) })
+	t.Run("inside a sector", func(t *testing.T) { checkFullFeedFile(t, c, "448", true) })
+}
+
+func checkFullFeedFile(t *testing.T, c *testCluster, sizeLimit string, keepsAttribute bool) {
+	const attribute = "user.tierkv.batch"
 	path := filepath.Join(t.TempDir(), "changes")
 	readFeed := func(sizeLimit string) (lineCount int) {
-		const script = `ulimit -f "$1"; "$2" feed read all --json --cursor-file "$3.cursor" --endpoints "$4" >> "$3"`
+		const script = `prlimit --fsize="$1" "$2" feed read all --json --cursor-file "$3.cursor" --endpoints "$4" >> "$3"`
 		_ = exec.CommandContext(newOperationContext(t), "sh", "-c", script, "sh", sizeLimit, getProgram(t), path, c.Nodes[0].Address).Run()
 		content, err := os.ReadFile(path)
 		requireNoError(t, err)
 		return bytes.Count(content, []byte("\n"))
 	}
-	if lineCount := readFeed("8"); lineCount%3 == 0 {
-		t.Fatalf("the full file has %d lines, expected it to end inside a write", lineCount)
-	} else if _, err := unix.Getxattr(path, "user.tierkv.batch", nil); errors.Is(err, unix.ENOTSUP) {
+	if lineCount := readFeed(sizeLimit); lineCount != 7 {
+		t.Fatalf("the full file has %d lines, expected 7", lineCount)
+	} else if !keepsAttribute {
+		_ = unix.Removexattr(path, attribute)
+	} else if _, err := unix.Getxattr(path, attribute, nil); errors.Is(err, unix.ENOTSUP) {
 		t.Skip("the file system has no extended attributes")
 	}
 	writer := exec.CommandContext(newOperationContext(t), getProgram(t), "batch", "write", "--atomic", "--file", path, "--endpoints", c.Nodes[0].Address)
 	output, err := writer.Output()
 	appliedCount := bytes.Count(output, []byte("\tok\n"))
-	if err == nil || appliedCount%3 != 0 {
-		t.Errorf("batch write has applied %d lines, and its error is %v, expected whole writes and an error", appliedCount, err)
+	if err == nil || appliedCount != 6 {
+		t.Errorf("batch write has applied %d lines, and its error is %v, expected two whole writes and an error", appliedCount, err)
 	}
 	// The applied lines are new changes of the same feed.
-	if lineCount := readFeed("unlimited"); lineCount%3 != 0 || lineCount < len(lines)+appliedCount {
-		t.Errorf("the file has %d lines after the next run, expected whole writes of at least %d", lineCount, len(lines)+appliedCount)
+	if lineCount := readFeed("unlimited"); lineCount%3 != 0 || lineCount < 300+appliedCount {
+		t.Errorf("the file has %d lines after the next run, expected whole writes of at least %d", lineCount, 300+appliedCount)
 	}
 }

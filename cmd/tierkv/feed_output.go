@@ -14,7 +14,7 @@ import (
 )
 
 // changeLinePattern matches the start of a line of `feed read`.
-var changeLinePattern = regexp.MustCompile(`^(\{("|$)|\d+\t)`)
+var changeLinePattern = regexp.MustCompile(`^( $| ?\{("|$)|\d+\t)`)
 
 // feedOutput is the standard output of `feed read`.
 type feedOutput struct {
@@ -51,7 +51,7 @@ func (o *feedOutput) close() {
 }
 
 // writeLines never continues a line that a killed run has left in the file. The runs of several parts may share one.
-func (o *feedOutput) writeLines(lines []byte) error {
+func (o *feedOutput) writeLines(lines []byte) (err error) {
 	if len(lines) == 0 {
 		return nil
 	}
@@ -70,7 +70,9 @@ func (o *feedOutput) writeLines(lines []byte) error {
 	if isLocked {
 		o.removeUnfinishedBatch()
 	}
-	if err := o.finishLastLine(isLocked); err != nil {
+	if err = o.finishLastLine(isLocked); err != nil {
+		return err
+	} else if lines, err = o.markBatch(lines, isLocked); err != nil {
 		return err
 	}
 	return runRecordedBatch(o.file, lines, isLocked, write)
@@ -94,7 +96,7 @@ func (o *feedOutput) tryLock() bool {
 	return true
 }
 
-// finishLastLine removes a partial change, which a later run repeats. It ends any other text with a newline.
+// finishLastLine removes a partial change with the earlier lines of its batch, which a later run repeats. It ends any other text with a newline.
 func (o *feedOutput) finishLastLine(canTruncate bool) error {
 	info, err := o.file.Stat()
 	if err != nil {
@@ -103,7 +105,8 @@ func (o *feedOutput) finishLastLine(canTruncate bool) error {
 	line, readErr := o.readPartialLine(info.Size())
 	if readErr == nil && len(line) == 0 || readErr != nil && o.hasWritten {
 		return nil
-	} else if canTruncate && changeLinePattern.Match(line) && !json.Valid(line) && o.file.Truncate(info.Size()-int64(len(line))) == nil {
+	} else if canTruncate && changeLinePattern.Match(line) && !json.Valid(line) &&
+		o.file.Truncate(o.findBatchStart(line, info.Size()-int64(len(line)))) == nil {
 		_, err = o.file.Seek(0, io.SeekEnd)
 		return err
 	}

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -84,7 +86,7 @@ func TestFeedOutputRemovesOnlyTheUnfinishedBatchOfAKilledRun(t *testing.T) {
 		writeCutBatch(t, file, batch, test.size)
 		_, err = file.WriteString(test.appended)
 		testcheck.RequireNoError(t, err, output.writeLines([]byte(batch)))
-		if actual, _ := os.ReadFile(file.Name()); string(actual) != earlier+test.expectedRest+batch {
+		if actual, _ := os.ReadFile(file.Name()); string(actual) != earlier+test.expectedRest+strings.Replace(batch, "}\n", continuedSuffix, 1) {
 			t.Errorf("%+v: the file has %q", test, actual)
 		}
 		output.close()
@@ -92,18 +94,64 @@ func TestFeedOutputRemovesOnlyTheUnfinishedBatchOfAKilledRun(t *testing.T) {
 	}
 }
 
-// The file has no record of its last batch, as after a power loss.
-func TestKnownIssueUnrecordedBatchDividesWrite(t *testing.T) {
-	const first = `{"key":"m/2/a","value":"2","sequence":2}` + "\n"
-	const batch = first + `{"key":"m/2/b","value":"2","sequence":3}` + "\n"
-	file, err := os.Create(filepath.Join(t.TempDir(), "changes"))
+// appendBatch runs `feed read` with one batch on a file that has content and no extended attribute. It returns the new content.
+func appendBatch(t *testing.T, content, batch string) string {
+	path := filepath.Join(t.TempDir(), "changes")
+	testcheck.RequireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
 	testcheck.RequireNoError(t, err)
 	defer file.Close()
 	output := openFeedOutput(t.Context(), file)
 	defer output.close()
-	_, err = file.WriteString(batch[:len(first)+10])
-	testcheck.RequireNoError(t, err, output.writeLines([]byte(batch)))
-	actual, err := os.ReadFile(file.Name())
+	testcheck.RequireNoError(t, output.writeLines([]byte(batch)))
+	actual, err := os.ReadFile(path)
 	testcheck.RequireNoError(t, err)
-	testcheck.ExpectFailure(t, string(actual) == first+batch, "the file keeps a part of the write")
+	return string(actual)
+}
+
+func formatChangeLines(firstSequence, count, valueSize int) (lines string) {
+	for index := range count {
+		lines += fmt.Sprintf(`{"key":"m/2/%d","value":"%s","sequence":%d}`+"\n", index, strings.Repeat("v", valueSize), firstSequence+index)
+	}
+	return lines
+}
+
+func TestUnrecordedBatchIsRemovedAfterACutAtAnySector(t *testing.T) {
+	batch := formatChangeLines(100, 25, 1)
+	// The earlier lines put each byte of a line before the end of a sector.
+	for valueSize := range 50 {
+		earlier := appendBatch(t, "", formatChangeLines(1, 2, 1)+formatChangeLines(3, 1, valueSize))
+		expected := appendBatch(t, earlier, batch)
+		if actual := strings.ReplaceAll(expected[len(earlier):], " ", ""); actual != batch {
+			t.Fatalf("the lines are %q without spaces, expected %q", actual, batch)
+		}
+		for size := sectorSize; size < len(expected)-1; size += sectorSize {
+			if lastLine := expected[strings.LastIndexByte(expected[:size], '\n')+1 : size]; lastLine == "" || json.Valid([]byte(lastLine)) {
+				t.Errorf("a cut after %d bytes leaves %q, expected a partial line that `batch write --atomic` refuses", size, lastLine)
+			} else if actual := appendBatch(t, expected[:size], batch); actual != expected {
+				t.Errorf("after a cut at %d bytes the file has %q, expected %q", size, actual, expected)
+			}
+		}
+	}
+}
+
+func TestRemovalOfABatchKeepsAllEarlierLines(t *testing.T) {
+	batch, whole := formatChangeLines(3, 2, 1), appendBatch(t, "", formatChangeLines(1, 2, 1))
+	filtered := whole[:strings.IndexByte(whole, '\n')+1]
+	// The second is from release 0.4, and the last two are other text.
+	for _, earlier := range []string{whole, formatChangeLines(1, 2, 1), filtered, strings.TrimSpace(filtered), "text { }\n", `{"key":"x" }` + "\n"} {
+		expected := appendBatch(t, earlier, batch)
+		if !strings.HasPrefix(expected, earlier) {
+			t.Errorf("the file has %q, expected it to start with %q", expected, earlier)
+		}
+		for size := len(earlier); size < len(expected)-1; size++ {
+			// No sector ends at a line's end.
+			if size > len(earlier)+1 && (expected[size] == '\n' || expected[size-1] == '\n') {
+				continue
+			}
+			if actual := appendBatch(t, expected[:size], batch); actual != expected {
+				t.Errorf("after %q the file has %q, expected %q", expected[:size], actual, expected)
+			}
+		}
+	}
 }

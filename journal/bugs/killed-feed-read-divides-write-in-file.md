@@ -11,7 +11,7 @@
 
 **Rejected.** Removing the trailing lines with consecutive sequences can remove some that a cursor has passed. An offset in the cursor file is unknown to the other parts that share the output. White space as a mark makes a repeated change differ from its first delivery.
 
-**Limit.** Without extended attributes, or after a power loss of the consumer's machine, only the partial line is removed. The whole write still follows later in the file (`TestKnownIssueUnrecordedBatchDividesWrite`).
+**Limit.** The attribute does not outlast a power loss, and some file systems have none. [Marks in the lines](power-loss-divides-write-in-feed-file.md) cover those cases.
 
 **Cost.** Five system calls for each batch.
 
