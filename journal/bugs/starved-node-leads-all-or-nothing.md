@@ -34,5 +34,4 @@ The earlier build returned 357 in its one quiet run, had a p99 of 70 ms, and los
 
 **A regression of this fix.** A second model-run test found that a round trip of 24 ms made idle peers count as busier, which lifted the bound after every relapse. Only their wait for a processor counts now (`TestDistantPeersDoNotLiftTheLimitAfterRelapses`).
 
-**Open.** A model-run test gave a node steady pauses of 23 to 26 ms, with which it kept its 100 leaderships. After one burst of 4 s it led at most 7 for 140 s, where 0.4 had all of them back after 33 s.
-The return stops at a lower delay than shedding starts, which is what ends the oscillation of a starved node. No fix was tried (`TestKnownIssueSteadyDelayKeepsLeadersAway`).
+**Another regression:** [a steady delay kept the leaders away](steady-delay-keeps-leaders-away.md).

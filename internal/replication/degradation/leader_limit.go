@@ -11,6 +11,10 @@ const (
 	// times its peers' delay if that is more. Both are below the thresholds of a finding, as hysteresis.
 	maxRampDelay    = minCPUDelay * 3 / 5
 	rampDelayFactor = 2
+	// That bound is at least baseDelayFactor times a wait that the leaderships do not explain: the node's wait without
+	// them, or its mean over about usualDelayTicks while it had no limit.
+	baseDelayFactor = 1.5
+	usualDelayTicks = float32(10 * time.Second / tickInterval)
 	// maxLimitHoldTicks is shorter than maxHoldTicks, since the return after it is gradual.
 	maxLimitHoldTicks = int(time.Minute / tickInterval)
 )
@@ -24,9 +28,12 @@ func (f Finding) isPartial() bool {
 // Its zero value is no limit.
 type leaderLimit struct {
 	finding Finding
-	// withheldShare stays at heldShare or above until quietTicks, which count from the last finding, exceed holdTicks.
+	// withheldShare stays at heldShare or above until quietTicks, which count from the last finding, exceed holdTicks
+	// or maxLimitHoldTicks.
 	withheldShare, heldShare float32
 	quietTicks, holdTicks    int
+	// These are the waits of baseDelayFactor, in milliseconds.
+	leaderlessDelay, usualDelay float32
 }
 
 // halveLimit takes the part of its replicas that the node leads at the start of a finding.
@@ -34,7 +41,7 @@ func (l *leaderLimit) halveLimit(finding Finding, leaderShare float32) {
 	// A finding early in a return may have another cause than the few leaderships, so a quarter of the previous bound remains.
 	l.heldShare = min(max(1-leaderShare/usualLeaderShare/2, (1+l.withheldShare)/2), (3+l.heldShare)/4)
 	l.finding, l.withheldShare = finding, 1
-	l.quietTicks, l.holdTicks = 0, min(computeHoldTicks(l.holdTicks, l.quietTicks), maxLimitHoldTicks)
+	l.quietTicks, l.holdTicks = 0, computeHoldTicks(l.holdTicks, l.quietTicks)
 }
 
 // advanceTick takes the node's state, its Typical wait for a processor and the result of computePeerCPUDelay.
@@ -43,16 +50,29 @@ func (l *leaderLimit) advanceTick(state State, delay, peerDelay Milliseconds) {
 	switch {
 	case l.withheldShare == 0:
 		l.heldShare = 0
+		l.usualDelay += (float32(min(delay, minCPUDelay)) - l.usualDelay) / usualDelayTicks
 	case state == StateDegraded:
 		l.withheldShare, l.quietTicks = 1, 0
-	case state == StateHealthy:
+	case state == StateHeld:
+		l.leaderlessDelay = float32(min(delay, minCPUDelay))
+	default:
 		var minShare float32
-		if l.quietTicks <= l.holdTicks && peerDelay <= max(delay, minCPUDelay) {
+		if l.quietTicks <= min(l.holdTicks, maxLimitHoldTicks) && peerDelay <= max(delay, minCPUDelay) {
 			minShare = min(l.heldShare, l.withheldShare)
 		}
-		headroom := max(1-float32(delay)/max(float32(maxRampDelay), rampDelayFactor*float32(peerDelay)), 0)
+		headroom := max(1-float32(delay)/l.computeMaxDelay(peerDelay), 0)
 		l.withheldShare = max(l.withheldShare-headroom/float32(rampTicks), minShare)
 	}
+}
+
+// computeMaxDelay returns the wait for a processor, in milliseconds, at which the return of leaderships stops.
+func (l *leaderLimit) computeMaxDelay(peerDelay Milliseconds) float32 {
+	maxDelay := max(float32(maxRampDelay), rampDelayFactor*float32(peerDelay))
+	// The higher bound can lead to another finding, so above heldShare it waits for the whole hold.
+	if l.withheldShare > l.heldShare || l.quietTicks > l.holdTicks {
+		return max(maxDelay, baseDelayFactor*max(l.leaderlessDelay, l.usualDelay))
+	}
+	return maxDelay
 }
 
 // limitVerdict returns verdict with at least this limit's share withheld.

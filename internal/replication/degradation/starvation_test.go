@@ -8,7 +8,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
-	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 )
 
@@ -141,19 +140,30 @@ func TestDistantPeersDoNotLiftTheLimitAfterRelapses(t *testing.T) {
 	})
 }
 
-// The return of leaders stops at a lower delay than the one at which a node would shed them.
-func TestKnownIssueSteadyDelayKeepsLeadersAway(t *testing.T) {
-	var leaderCount int
-	runStarvedCluster(t, func(c *starvedCluster) {
-		getSteadyDelay := func(int) time.Duration { return 15 * time.Millisecond }
-		c.getDelay = getSteadyDelay
-		if counts := c.sampleLeaders(10); counts[9] < usualLeaderCount-2 {
-			t.Fatalf("the leader counts before the burst are %v, expected about %d", counts, usualLeaderCount)
-		}
-		c.getDelay = func(int) time.Duration { return 200 * time.Millisecond }
-		c.Sleep(2 * time.Second)
-		c.getDelay = getSteadyDelay
-		leaderCount = c.sampleLeaders(90)[89]
-	})
-	testcheck.ExpectFailure(t, leaderCount < usualLeaderCount/2, "the node has not regained its leaderships after 90 s")
+func TestLeadersReturnDespiteSteadyDelay(t *testing.T) {
+	getSteadyDelay := func(int) time.Duration { return 15 * time.Millisecond }
+	getGrowingDelay := func(leaderCount int) time.Duration {
+		return 4*time.Millisecond + 12*time.Millisecond*time.Duration(leaderCount)/usualLeaderCount
+	}
+	for name, test := range map[string]struct{ getInitialDelay, getFinalDelay func(int) time.Duration }{
+		"before and after the burst": {getSteadyDelay, getSteadyDelay},
+		"from the burst on":          {func(int) time.Duration { return 0 }, getSteadyDelay},
+		"with all leaders":           {getGrowingDelay, getGrowingDelay},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runStarvedCluster(t, func(c *starvedCluster) {
+				c.getDelay = test.getInitialDelay
+				if counts := c.sampleLeaders(20); counts[19] < usualLeaderCount-2 {
+					t.Fatalf("the leader counts before the burst are %v, expected about %d", counts, usualLeaderCount)
+				}
+				c.getDelay = func(int) time.Duration { return 200 * time.Millisecond }
+				c.Sleep(2 * time.Second)
+				c.getDelay = test.getFinalDelay
+				counts := c.sampleLeaders(45)
+				if verdict := getLoad(c.member).Degradation; counts[0] != 0 || counts[44] < usualLeaderCount-2 || verdict.WithheldShare != 0 {
+					t.Errorf("the leader counts are %v with verdict %+v, expected 0 and finally about %d", counts, verdict, usualLeaderCount)
+				}
+			})
+		})
+	}
 }
