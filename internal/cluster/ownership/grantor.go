@@ -25,6 +25,7 @@ const (
 	// announcementTimeout replaces recordTimeout before the first lease, once the bucket has returned the record.
 	// A lease that misses the announcement of a takeover loses its writes.
 	announcementTimeout = 10 * time.Second
+	readWaitStep        = 100 * time.Millisecond
 )
 
 type leaseRequest struct {
@@ -127,7 +128,7 @@ func (r *renewer) awaitRecordCheck(state *system.State, lastSlowAnswer *checkTim
 		}
 		read.Resolve(struct{}{}, err)
 	})
-	_, err := read.Wait(start.time.Add(recordTimeout))
+	isPaused, err := r.awaitRead(read)
 	if err != nil {
 		r.Scheduler.Go(func() { r.checkFences(state, start) })
 	}
@@ -136,12 +137,26 @@ func (r *renewer) awaitRecordCheck(state *system.State, lastSlowAnswer *checkTim
 	}
 	// While a slow bucket answers, leases rest on its answers, so that they expire within FenceDelay of a fence.
 	now := r.Scheduler.Now()
-	if err != nil && (lastSlowAnswer.getAge(now) >= leaseRenewalAge || r.recordCheck.getAge(now) >= maxSlowRecordAge) {
+	if err != nil && !isPaused && (lastSlowAnswer.getAge(now) >= leaseRenewalAge || r.recordCheck.getAge(now) >= maxSlowRecordAge) {
 		r.tokenSequence.Store(nil)
 		r.failedCheck.Store(&start.time)
 		r.recordCheck.advanceTo(start.time, now)
 	}
 	return err
+}
+
+// awaitRead waits for recordTimeout in steps, so that time in which this process does not run is no silence of the bucket.
+// isPaused reports a step that was long enough to use up the retries of read.
+func (r *renewer) awaitRead(read *sched.Future[struct{}]) (isPaused bool, err error) {
+	for range recordTimeout / readWaitStep {
+		startTime := r.Scheduler.Now()
+		_, err = read.Wait(startTime.Add(readWaitStep))
+		if isPaused = isPaused || r.Scheduler.Now().Sub(startTime) >= recordTimeout/2; read.IsResolved() {
+			_, err = read.Wait(time.Time{})
+			break
+		}
+	}
+	return isPaused, err
 }
 
 func (r *renewer) isLastCheckFailed() bool {

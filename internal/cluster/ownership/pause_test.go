@@ -40,6 +40,39 @@ func TestPausedMajorityAcknowledgesNothingAfterItsRemoval(t *testing.T) {
 	})
 }
 
+// reconnectingStore takes three round trips for a get, like one that needs a new TLS connection.
+type reconnectingStore struct{ objstore.Store }
+
+func (s reconnectingStore) Get(name string, offset, length int64, deadline time.Time) (data []byte, err error) {
+	for range 3 {
+		data, err = s.Store.Get(name, offset, length, deadline)
+	}
+	return data, err
+}
+
+// The bucket is healthy, so a second pause must not count as its silence.
+func TestRemovedMajorityGetsNoLeaseAfterSecondPause(t *testing.T) {
+	options := nodetest.Options{WrapStore: func(store objstore.Store) objstore.Store { return reconnectingStore{store} }}
+	for runTime := 100 * time.Millisecond; runTime <= 1500*time.Millisecond; runTime += 200 * time.Millisecond {
+		nodetest.Run(t, options, func(c *nodetest.Cluster) {
+			c.PutValue("old", "key")
+			lost := isolateMajority(c)
+			c.Sleep(10 * time.Second)
+			resumeNodes := pauseNodes(c, lost...)
+			c.RequireNoError(recoverRanges(c))
+			c.Bucket.SetFaults(objstore.Faults{LatencyP50: 200 * time.Millisecond})
+			for range 4 {
+				resumeNodes()
+				requireNoLeases(t, c, runTime, lost...)
+				lost = slices.DeleteFunc(lost, func(member *nodetest.Member) bool { return member.Node == nil })
+				resumeNodes = pauseNodes(c, lost...)
+				c.Sleep(3 * time.Second)
+			}
+			resumeNodes()
+		})
+	}
+}
+
 // throttledDeleter refuses deletions while isThrottled is set.
 type throttledDeleter struct {
 	objstore.Store
