@@ -72,13 +72,16 @@ func (c *Client) Import(ctx context.Context, options ImportOptions, rows iter.Se
 		return err
 	}
 	sorter, err := importsort.NewSorter(options.TemporaryDirectory)
-	if err != nil {
-		return err
+	var input importapi.Input
+	if err == nil {
+		defer sorter.Close()
+		input, err = sortRows(ctx, sorter, options.Prefix, rows)
 	}
-	defer sorter.Close()
-	input, err := sortRows(ctx, sorter, options.Prefix, rows)
 	if _, isDuplicate := errors.AsType[*importsort.DuplicateError](err); isDuplicate {
-		return convertError(ctx, kv.NewError(kv.StatusInvalid, "%v", err))
+		err = convertError(ctx, kv.NewError(kv.StatusInvalid, "%v", err))
+	}
+	if err != nil && ctx.Err() == nil {
+		return importapi.AddAbortError(err, c.runImportStep(ctx, func(client importapi.Client) error { return client.CancelRun(prepared) }))
 	} else if err != nil {
 		return err
 	}

@@ -31,7 +31,7 @@ func addImportPrefixFlag(command *cobra.Command, isRequired bool) func() (keyspa
 }
 
 func addDeletedKeysFlag(command *cobra.Command) *bool {
-	return command.Flags().Bool("allow-deleted-keys", false, "accept that the import revives every key of its files that was erased before it began")
+	return command.Flags().Bool("allow-deleted-keys", false, "accept that the import can revive every key of its files that was erased before it began")
 }
 
 func newImportClient(current invocation) importapi.Client {

@@ -185,7 +185,6 @@ func (r *importRun) runWithProgress(current invocation, files []importfile.File)
 func (r *importRun) importFiles(current invocation, files []importfile.File) error {
 	ctx, client := current.streamContext, newImportClient(current)
 	if !r.shouldOverwrite {
-		// Reading the files can take hours.
 		options, err := client.PrepareRun(r.options)
 		if err != nil {
 			return err
@@ -194,7 +193,7 @@ func (r *importRun) importFiles(current invocation, files []importfile.File) err
 	}
 	input, err := r.stager.StageFiles(ctx, files)
 	if err != nil && ctx.Err() == nil {
-		return newUsageError("%w\nNothing was imported", err)
+		return importapi.AddAbortError(newUsageError("%w\nNothing was imported", err), client.CancelRun(r.options))
 	} else if err != nil {
 		return err
 	}

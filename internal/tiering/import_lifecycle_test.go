@@ -123,6 +123,65 @@ func TestSecondRunIsRefusedWithSafeAdvice(t *testing.T) {
 	})
 }
 
+// prepareAfterErasure starts a run that may revive the keys of an earlier erasure.
+func (f *importFixture) prepareAfterErasure() importapi.Options {
+	f.DeleteRange(f.getSpan(10, 20))
+	f.options.AllowsDeletedKeys = true
+	prepared, err := f.getClient().PrepareRun(f.options)
+	f.RequireNoError(err)
+	return prepared
+}
+
+func TestErasureWhileRunReadsItsInputIsKept(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		runImportTest(t, func(f *importFixture) {
+			prepared := f.prepareAfterErasure()
+			f.DeleteRange(f.getSpan(990, 1010))
+			f.DeleteKeys(f.keys[1010])
+			f.EvictAll()
+			f.CompactSpan(keyspace.UserSpan)
+			if !isRestarted {
+				f.options = prepared
+			}
+			f.RequireNoError(f.runImport())
+			f.requireImported(f.keys[990:1011]...)
+		})
+	}
+}
+
+func TestProvisionalImportKeepsChecksOfNewImport(t *testing.T) {
+	runImportTest(t, func(f *importFixture) {
+		f.RequireNoError(f.runImport())
+		f.ExpectImported(f.rows)
+		f.options = f.prepareAfterErasure()
+		f.requireRefusal("has finished")
+		f.requireStates()
+
+		// This run is killed while it reads its input.
+		f.options = importapi.Options{}
+		f.prepareAfterErasure()
+		f.requireRefusal("has finished")
+		f.options.AllowsDeletedKeys = false
+		f.requireRefusal("may have been deleted")
+		f.options.AllowsDeletedKeys = true
+		f.beginImport()
+		f.RequireNoError(f.runImport())
+		f.requireImported()
+	})
+}
+
+func TestCanceledRunAbortsOnlyItsOwnImport(t *testing.T) {
+	runImportTest(t, func(f *importFixture) {
+		f.RequireNoError(f.getClient().CancelRun(f.prepareAfterErasure()))
+		f.requireStates()
+		prepared := f.prepareAfterErasure()
+		f.beginImport()
+		f.RequireNoError(f.getClient().CancelRun(prepared))
+		f.RequireNoError(f.getClient().CancelRun(f.prepareAfterErasure()))
+		f.requireStates("open")
+	})
+}
+
 func TestDelayedAbortEndsNoLaterImport(t *testing.T) {
 	for _, method := range []string{importapi.ChangeRecord.Name, importapi.EndRange.Name} {
 		runImportTest(t, func(f *importFixture) {

@@ -56,6 +56,17 @@ def test_calls_work_after_the_main_thread_and_at_exit(endpoints):
     assert run_program(endpoints, source) == ["valuevalue"] * 2
 
 
+def test_scans_of_several_pages_work_after_the_main_thread_and_at_exit(endpoints):
+    source = """
+        for index in range(6):
+            client.put(f"process/page/{index}", bytes(2**20))
+        count_rows = lambda: print(len(list(client.scan("process/page/"))))
+        atexit.register(count_rows)
+        threading.Thread(target=lambda: (threading.main_thread().join(), count_rows())).start()
+    """
+    assert run_program(endpoints, source) == ["6"] * 2
+
+
 def test_infinite_timeout_works(endpoints):
     source = """
         for timeout in (math.inf, sys.maxsize):

@@ -75,9 +75,12 @@ class Scanner:
                     request.end = page.resume_key
                 else:
                     request.start = page.resume_key
-                next_page = executor.submit(self._fetch_page, request)
+                try:
+                    next_page = executor.submit(self._fetch_page, request)
+                except RuntimeError:  # An executor accepts no work once the main thread has ended.
+                    next_page = None
                 yield page.entries[:]
-                page = next_page.result()
+                page = next_page.result() if next_page else self._fetch_page(request)
         yield page.entries[:]
 
 

@@ -61,6 +61,9 @@ type Record struct {
 	Sequence Sequence `cbor:"7,keyasint,omitempty"`
 	// IsInherited marks an import that was open at finalization, until a command of release 0.5 continues it. A client of 0.4 may still do that.
 	IsInherited bool `cbor:"8,keyasint,omitempty"`
+	// IsProvisional marks an import that a run has begun despite forgotten deletions, before it has read its input.
+	// A command that continues it must pass the checks of a new import.
+	IsProvisional bool `cbor:"9,keyasint,omitempty"`
 }
 
 // MarkAdopted returns the record for a cluster that has the data of r's, but not its holds.

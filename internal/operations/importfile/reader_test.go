@@ -200,6 +200,7 @@ func TestBadInputNamesLineAndCause(t *testing.T) {
 		{Options{Format: rowformat.CSV, ValueTemplate: "{{value|number}}"}, "key;value\na;1,5", "is not a JSON number"},
 		{Options{Format: rowformat.CSV, KeyTemplate: "{{key|upper}}"}, "", "the filter is"},
 		{Options{Format: rowformat.CSV, KeyTemplate: "{key}"}, "", "names no column"},
+		{Options{Format: rowformat.CSV, ValueTemplate: `{"wh":{{wh|number},"m":{{key}}}`}, "", `unclosed placeholder "{{wh|number"`},
 	} {
 		if _, err := readAll(test.options, test.content); err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("%.60q gives the error %.200v, expected %q", test.content, err, test.expected)

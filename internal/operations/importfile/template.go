@@ -15,6 +15,9 @@ import (
 
 var placeholderPattern = regexp.MustCompile(`\{\{([^{}]+)\}\}`)
 
+// unclosedPattern matches the start of a placeholder, but no JSON syntax.
+var unclosedPattern = regexp.MustCompile(`\{\{[\pL\d_][^{}]*`)
+
 // filter replaces output[start:] by its result.
 type filter func(output []byte, start int) ([]byte, error)
 
@@ -48,6 +51,9 @@ func parseTemplate(text string, columns *[]string) (parsed template, _ error) {
 	}
 	if len(parsed) == 0 {
 		return nil, fmt.Errorf("template %.200q names no column, expected placeholders such as {{meter}}", text)
+	}
+	if unclosed := unclosedPattern.FindString(placeholderPattern.ReplaceAllString(text, " ")); unclosed != "" {
+		return nil, fmt.Errorf("template %.200q has the unclosed placeholder %.80q, expected }} at its end", text, unclosed)
 	}
 	return append(parsed, templatePart{literal: text[offset:], columnIndex: -1}), nil
 }

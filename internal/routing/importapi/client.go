@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/base/importmeta"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
@@ -50,6 +51,8 @@ type Options struct {
 	WriteTime time.Time
 	// ReportProgress, if set, receives the number of rows that are loaded, which is approximate until the last call.
 	ReportProgress func(rowCount int64)
+
+	preparation preparation
 }
 
 // GetSpan returns the user keys under prefix.
@@ -70,12 +73,15 @@ func (c Client) RunImport(options Options, input Input) error {
 	if count := len(input.Blocks); count > 0 && !span.ContainsSpan(input.Blocks[0].Span.Enclose(input.Blocks[count-1].Span)) {
 		return kv.NewError(kv.StatusInvalid, "the input has keys outside prefix %q", options.Prefix)
 	}
-	options, err := c.PrepareRun(options)
-	if err != nil {
-		return err
+	options, _, err := c.checkRun(options)
+	var record importmeta.Record
+	var status Status
+	if err == nil {
+		record, status, err = c.openImport(options, input.ID)
 	}
-	record, status, err := c.openImport(options, input.ID)
-	if err == nil && record.IsActive() {
+	if kv.GetStatus(err) == kv.StatusInvalid {
+		return AddAbortError(err, c.CancelRun(options))
+	} else if err == nil && record.IsActive() {
 		err = c.finishImport(record, input, c.loadInput(record.ID, options, input, &status))
 	}
 	if err != nil {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/importmeta"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
@@ -19,7 +18,7 @@ import (
 func NewDeletedKeysError(span keyspace.Span) error {
 	return kv.NewError(kv.StatusInvalid, "keys in %.200s may have been deleted, and the import could revive them. "+
 		"To import safely, run `import begin` before any deletion, and pass all files to one `import run`, since a successful run ends the import. "+
-		"Otherwise remove the rows of erased keys from the files, and add --allow-deleted-keys, which revives every erased key that they still have", span)
+		"Otherwise remove the rows of erased keys from the files, and add --allow-deleted-keys, which can revive every erased key that they still have", span)
 }
 
 func newFailureError(status kv.Status, prefix keyspace.Key, unheld keyspace.Span) error {
@@ -53,25 +52,6 @@ func (c Client) releaseHolds(record importmeta.Record) error {
 	return err
 }
 
-// PrepareRun fails if a run with options would be refused now, whatever its input. It returns the options for that run,
-// which cannot revive a key that is deleted under an import that is open now, even if that import ends first.
-func (c Client) PrepareRun(options Options) (Options, error) {
-	if now := c.Router.GetScheduler().Now(); !options.WriteTime.IsZero() && (options.WriteTime.After(now) || options.WriteTime.Unix() <= 0) {
-		return options, kv.NewError(kv.StatusInvalid, "the write time %s is not between 1970 and now", options.WriteTime.Format(time.RFC3339))
-	}
-	status, err := c.getConsistentStatus(options.Prefix)
-	if err != nil {
-		return options, err
-	} else if status.HasRetention && options.WriteTime.IsZero() {
-		return options, kv.NewError(kv.StatusInvalid, "a retention rule covers keys under prefix %q, so the import needs a write time", options.Prefix)
-	} else if _, isEnding := status.findEndingImport(options.Prefix); isEnding {
-		// The run may be the repeat that only has to release the holds.
-		return options, nil
-	}
-	_, err = status.findResumableImport(&options)
-	return options, err
-}
-
 // findEndingImport returns an ended import that still has holds. Of those without a record, it considers only that of prefix.
 func (s *Status) findEndingImport(prefix keyspace.Key) (importmeta.Record, bool) {
 	for _, record := range s.listImports() {
@@ -92,9 +72,13 @@ func (s *Status) findResumableImport(options *Options) (found importmeta.Record,
 		found = record
 	}
 	if found.Phase == importmeta.PhaseOpen || found.ID != 0 && found.Sequence == 0 {
-		options.AllowsDeletedKeys = false
+		if options.AllowsDeletedKeys {
+			options.AllowsDeletedKeys, options.preparation.acceptedID = false, found.ID
+		}
 		if unheld := s.listUnheldSpans(found); len(unheld) > 0 && (found.Phase == importmeta.PhaseOpen || s.ForgottenSpan != nil) {
 			return found, newFailureError(kv.StatusInvalid, found.Prefix, unheld[0])
+		} else if found.IsProvisional && options.preparation.acceptedID != found.ID {
+			return found, NewDeletedKeysError(*cmp.Or(s.ForgottenSpan, &s.span))
 		}
 	} else if s.ForgottenSpan != nil && !options.AllowsDeletedKeys {
 		return found, NewDeletedKeysError(*s.ForgottenSpan)
@@ -113,6 +97,8 @@ type opening struct {
 	Client
 	options Options
 	inputID uint64
+	// isPreparation is set for a run that has not read its input.
+	isPreparation bool
 	// createdID and joinedID are the imports that an earlier attempt tried to create, and found or created.
 	createdID, joinedID uint64
 }
@@ -120,9 +106,12 @@ type opening struct {
 // openImport returns an open import that belongs to inputID, unless that is zero. If a run of inputID has loaded all
 // rows and stopped before it released the holds, it returns that finished import instead.
 func (c Client) openImport(options Options, inputID uint64) (importmeta.Record, Status, error) {
-	o := opening{Client: c, options: options, inputID: inputID}
+	return (&opening{Client: c, options: options, inputID: inputID}).repeatOpen()
+}
+
+func (o *opening) repeatOpen() (importmeta.Record, Status, error) {
 	for {
-		status, err := c.getConsistentStatus(options.Prefix)
+		status, err := o.getConsistentStatus(o.options.Prefix)
 		if err != nil {
 			return importmeta.Record{}, status, err
 		}
@@ -156,11 +145,12 @@ func (o *opening) attemptOpen(status *Status) (importmeta.Record, error) {
 		return ending, cmp.Or(o.releaseHolds(ending), kv.NewError(kv.StatusConditionFailed, "an ended import had holds"))
 	}
 	record, err := status.findResumableImport(&o.options)
+	mayReviveKeys := record.ID == 0 && status.ForgottenSpan != nil || record.IsProvisional
 	switch {
-	case record.ID == 0 && status.ForgottenSpan != nil && slices.ContainsFunc(status.records, o.isFinishedRun):
+	case mayReviveKeys && slices.ContainsFunc(status.records, o.isFinishedRun):
 		return record, kv.NewError(kv.StatusInvalid, "an import of the same rows under prefix %.80q has finished, and a repeat could revive the keys "+
 			"that were erased since it began. To load the rows again nevertheless, first run `import begin --allow-deleted-keys`", o.options.Prefix)
-	case record.ID == 0 && status.ForgottenSpan != nil && slices.ContainsFunc(status.records, o.isPossibleRepeat):
+	case mayReviveKeys && slices.ContainsFunc(status.records, o.isPossibleRepeat):
 		return record, kv.NewError(kv.StatusInvalid, "a client of release 0.4 has finished or aborted an import under prefix %.80q, and a repeat could revive the keys "+
 			"that were erased since it began. To load the rows nevertheless, first run `import begin --allow-deleted-keys`", o.options.Prefix)
 	case err != nil:
@@ -170,7 +160,7 @@ func (o *opening) attemptOpen(status *Status) (importmeta.Record, error) {
 			"or add --replace-unfinished-run, which keeps its loaded rows and the remembered deletions, and makes it fail", o.options.Prefix)
 	case record.ID == 0:
 		record = o.newRecord(o.options.Prefix, importmeta.PhaseBeginning)
-		o.createdID = record.ID
+		o.createdID, record.IsProvisional = record.ID, o.isPreparation && mayReviveKeys
 	}
 	if o.joinedID = record.ID; record.Phase == importmeta.PhaseBeginning {
 		if err := o.takeHolds(status, record); err != nil {
@@ -179,6 +169,7 @@ func (o *opening) attemptOpen(status *Status) (importmeta.Record, error) {
 	}
 	// The change also refuses a delayed abort, so it is stored even if the import was open.
 	record.Phase, record.InputID, record.IsInherited = importmeta.PhaseOpen, cmp.Or(o.inputID, record.InputID), false
+	record.IsProvisional = record.IsProvisional && o.isPreparation
 	return record, o.storeRecord(status, record)
 }
 
@@ -196,15 +187,26 @@ func (o *opening) takeHolds(status *Status, record importmeta.Record) error {
 		return err
 	}
 	// The ranges that accepted must not keep their holds.
+	return AddAbortError(err, o.abortCreatedImport(status, record))
+}
+
+// abortCreatedImport leaves an import that another command has changed since status.
+func (c Client) abortCreatedImport(status *Status, record importmeta.Record) error {
 	record.Phase = importmeta.PhaseAborted
-	abortErr := o.storeRecord(status, record)
+	if err := c.storeRecord(status, record); isSuperseded(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return c.releaseHolds(record)
+}
+
+// AddAbortError returns cause, with the text of abortErr unless that is nil.
+func AddAbortError(cause, abortErr error) error {
 	if abortErr == nil {
-		abortErr = o.releaseHolds(record)
+		return cause
 	}
-	if abortErr != nil {
-		return fmt.Errorf("%w; the import could not be aborted either: %v", err, abortErr) //nolint:errorlint // The status is that of err.
-	}
-	return err
+	return fmt.Errorf("%w; the import could not be aborted either: %v", cause, abortErr) //nolint:errorlint // The status is that of cause.
 }
 
 func newEndedError(record importmeta.Record) error {
