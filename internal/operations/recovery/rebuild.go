@@ -169,7 +169,10 @@ func (s *service) serveCreateRange(request createRequest) (kv.Empty, error) {
 	var horizon kv.DeduplicationTime
 	for _, part := range request.Pieces {
 		content, err := s.fetchPiece(extractRequest{request.Point, part, request.Choices})
-		if err != nil {
+		if _, isCreated := s.Host.GetReplica(request.ID); isCreated {
+			// An overlapping attempt of this call has replaced the source.
+			return kv.Empty{}, nil
+		} else if err != nil {
 			return kv.Empty{}, err
 		}
 		state.Manifest = state.Manifest.RecoverSpan(part.Entry.Span, content.Manifest)
