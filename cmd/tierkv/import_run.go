@@ -166,7 +166,7 @@ func (r *importRun) runWithProgress(current invocation, files []importfile.File)
 			}
 			printProgress(current.errorOutput, progress, time.Since(startTime))
 		case <-current.streamContext.Done():
-			return kv.NewError(kv.StatusRetry, "%v; run the command again to resume", context.Cause(current.streamContext))
+			return kv.NewError(kv.StatusRetry, "%v; run the command again to resume, or `import abort`, since the import may still be open", context.Cause(current.streamContext))
 		case err := <-result:
 			if err != nil {
 				return err
@@ -189,7 +189,9 @@ func (r *importRun) importFiles(current invocation, files []importfile.File) err
 		if err != nil {
 			return err
 		}
-		r.options = options
+		if r.options = options; options.ContinuesImport() {
+			fmt.Fprintln(current.errorOutput, "Continuing the open import of this prefix: keys that were deleted since it began stay deleted. To load those too, first run `import abort`.")
+		}
 	}
 	input, err := r.stager.StageFiles(ctx, files)
 	if err != nil && ctx.Err() == nil {

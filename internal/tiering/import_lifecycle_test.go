@@ -170,6 +170,24 @@ func TestProvisionalImportKeepsChecksOfNewImport(t *testing.T) {
 	})
 }
 
+func TestRunThatIsKilledWhileItBeginsAdmitsNoRunWithoutOption(t *testing.T) {
+	runImportTest(t, func(f *importFixture) {
+		f.DeleteRange(f.getSpan(10, 20))
+		f.interruptCommand(importapi.ChangeRecord.Name, 1, func(client importapi.Client) error {
+			_, err := client.PrepareRun(importapi.Options{AllowsDeletedKeys: true})
+			return err
+		})
+		f.requireStates("beginning")
+		f.requireRefusal("may have been deleted")
+		f.options = f.prepareAfterErasure()
+		if !f.options.ContinuesImport() {
+			t.Error("ContinuesImport is false after a run has found an import, expected true")
+		}
+		f.RequireNoError(f.runImport())
+		f.requireImported(f.keys[10:20]...)
+	})
+}
+
 func TestCanceledRunAbortsOnlyItsOwnImport(t *testing.T) {
 	runImportTest(t, func(f *importFixture) {
 		f.RequireNoError(f.getClient().CancelRun(f.prepareAfterErasure()))

@@ -9,10 +9,12 @@ Found by a model-run test on real processes, without a fault.
 **Fix.** With the option, `PrepareRun` begins the import. Invalid files or a refusal abort it again, unless another command has changed its record.
 Beginning early would by itself have removed two checks: a run that is killed while it reads leaves an open import, which the repeat of a finished run, or a run without the option, could join. So the record is provisional until a run with its input, or `import begin`, has passed those checks.
 
+A second test found that a run without the option could join while the record was still `beginning`, which is now refused too. It also showed that a reload after an interrupted run and a `delete-range` stores nothing, since the open import honours that deletion. Such a run cannot be told from a resumed one, so the command says that it continues an import.
+
 **Rejected.** Refusing the run if anything was deleted meanwhile: the ranges do not count deletions, and live traffic would refuse every run.
 
 **Cost.** Nothing under the prefix expires while the files are read. Before cluster version 5 there is no record, so a run without the option can join what a killed one has left, as it could after the holds before.
 
 **Also.** The same test reloaded keys after point deletions, and got none of them, since their tombstones still existed. The manual said that the option "revives every key"; it now says "can", as in 0.4, and that a reload needs `delete-range`.
 
-**Tests.** `TestErasureWhileRunReadsItsInputIsKept`, `TestProvisionalImportKeepsChecksOfNewImport`, `TestCanceledRunAbortsOnlyItsOwnImport`.
+**Tests.** `TestErasureWhileRunReadsItsInputIsKept`, `TestProvisionalImportKeepsChecksOfNewImport`, `TestRunThatIsKilledWhileItBeginsAdmitsNoRunWithoutOption`, `TestCanceledRunAbortsOnlyItsOwnImport`.

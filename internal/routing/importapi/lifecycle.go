@@ -77,11 +77,13 @@ func (s *Status) findResumableImport(options *Options) (found importmeta.Record,
 		}
 		if unheld := s.listUnheldSpans(found); len(unheld) > 0 && (found.Phase == importmeta.PhaseOpen || s.ForgottenSpan != nil) {
 			return found, newFailureError(kv.StatusInvalid, found.Prefix, unheld[0])
-		} else if found.IsProvisional && options.preparation.acceptedID != found.ID {
-			return found, NewDeletedKeysError(*cmp.Or(s.ForgottenSpan, &s.span))
 		}
 	} else if s.ForgottenSpan != nil && !options.AllowsDeletedKeys {
 		return found, NewDeletedKeysError(*s.ForgottenSpan)
+	}
+	// ForgottenSpan omits the keys that the import holds.
+	if found.IsProvisional && !options.AllowsDeletedKeys && options.preparation.acceptedID != found.ID {
+		return found, NewDeletedKeysError(s.span)
 	}
 	return found, nil
 }

@@ -55,6 +55,11 @@ func (c Client) checkRun(options Options) (Options, Status, error) {
 	return options, status, err
 }
 
+// ContinuesImport reports that PrepareRun has found an open import, whose deletions AllowsDeletedKeys does not cover.
+func (o Options) ContinuesImport() bool {
+	return o.preparation.acceptedID != 0 && o.preparation.created.ID == 0
+}
+
 // CancelRun aborts the import that PrepareRun has begun for options, unless another command has changed it since.
 func (c Client) CancelRun(options Options) error {
 	if options.preparation.created.ID == 0 {
