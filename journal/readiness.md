@@ -23,3 +23,10 @@ Single runs on a shared 32-core machine:
 | Wiped node of three, 125 MiB hot, from its start until all nodes are ready | 3.1, 3.1 and 2.7 s |
 | Restart with 12,000 idle replicas | `scope=node` after 0.9 s, `/readyz` 1.4 s later |
 | The verdict's CPU time with 12,000 idle ranges | 0.07 s in 120 s |
+
+## The comparison of hot tables after an upgrade
+
+`node wait-ready` waits for it, and neither probe does. That was examined again for 0.5, and stays.
+An uncompared replica votes, has every write, and reads its uploaded data from the bucket, so stopping the next node risks no data and no answer.
+A bucket outage or one damaged object holds the comparison on all of that range's nodes. A probe that waited would then remove them all from a load balancer, and stop writes that would succeed.
+The price is that a rollout that only follows the probes can leave a range without a compared replica for the time of one read of its hot data. Those reads are then slower, and fail if the bucket is down too.

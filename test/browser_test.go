@@ -108,7 +108,7 @@ func TestBrowserInteraction(t *testing.T) {
 	t.Cleanup(server.Close)
 	for _, scenario := range []string{
 		"focus", "text_selection", "range_details", "keyboard", "phone", "long_keys", "url", "invalid_query",
-		"partial_data", "causes", "states", "unknown_figures", "unresponsive_node", "long_badge", "stale_search",
+		"partial_data", "causes", "states", "unknown_figures", "unresponsive_node", "long_badge", "stale_search", "retry_scale",
 	} {
 		t.Run(scenario, func(t *testing.T) { checkPage(t, scenario, server.URL+"/", "") })
 	}

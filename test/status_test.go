@@ -113,6 +113,7 @@ func TestExplainNamesEachTier(t *testing.T) {
 	}
 	requireSubstrings(t, result.output, objectName)
 	c.waitForProblems("unavailable", "object_store_failing")
+	requireSubstrings(t, c.runCommand("status"), "unavailable for cold reads only")
 	c.setObjectStoreFaults(objstore.Faults{})
 
 	c.runCommand("get", "meter")

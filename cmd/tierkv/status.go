@@ -110,7 +110,7 @@ func newStatusJSON(status *admin.Status) statusJSON {
 func printStatus(output io.Writer, status *admin.Status) error {
 	rows := [][]any{
 		{"Cluster:", status.State.ClusterID},
-		{"Health:", status.GetHealth()},
+		{"Health:", status.DescribeHealth()},
 		{"Nodes:", fmt.Sprintf("%d of %d up", status.CountLiveNodes(), len(status.Nodes))},
 		{"Ranges:", fmt.Sprintf("%d with replicas=%d", status.RangeCount, status.State.Settings.Replicas)},
 		{"Load:", describeLoad(status)},

@@ -186,13 +186,23 @@ async function checkStates(page) {
 async function checkUnknownFigures(page) {
   await refreshStatus(page, (status) => {
     Object.assign(status, { is_refusal_unknown: true, pending_bytes: 0 });
-    Object.assign(status.busiest_ranges[0], { load: 0, unknown_load_count: 1 });
+    Object.assign(status.busiest_ranges[0], { load: 0, unknown_load_count: 1, is_hot_estimated: true });
     Object.assign(status.nodes[0], { load: 12, unknown_load_count: 1 });
   });
   await waitForText(page, ".tile", "time until full unknown");
   await waitForText(page, ".tile", "lacks writes, if any, of the last 36 h");
   await waitForText(page, "#busiest tbody tr:first-child", "unknown");
   await waitForText(page, "#nodes tr", /node-1\..*≥ 12/);
+  assert.match(await page.innerText("#busiest"), /^[^≈]*≈ [\d.]+ MiB[^≈]*$/);
+}
+
+/** @param {Page} page @returns {Promise<void>} */
+async function checkRetryScale(page) {
+  await refreshStatus(page, (status) => status.history.forEach((point) => {
+    Object.assign(point, { request_rates: { write: 2300, hot_get: 0, cold_get: 0, scan: 0 }, failure_rate: 59_200 });
+  }));
+  await waitForText(page, "#request-chart .legend", "with retries 59.2K");
+  assert.deepEqual(await page.locator("#request-chart text", { hasText: "K" }).allTextContents(), ["1K", "2K", "3K"]);
 }
 
 /** @param {Page} page @returns {Promise<void>} */
@@ -243,6 +253,7 @@ export const interactionScenarios = {
   causes: checkCauses,
   states: checkStates,
   unknown_figures: checkUnknownFigures,
+  retry_scale: checkRetryScale,
   unresponsive_node: checkUnresponsiveNode,
   long_badge: checkLongBadge,
   stale_search: checkStaleSearch,

@@ -140,6 +140,9 @@ type RangeReport struct {
 	BacklogInflow *float64 `cbor:"170,keyasint,omitempty"`
 	// HasOpenImport is set, only by DescribeNode, while an import holds some of the range's keys.
 	HasOpenImport bool `cbor:"171,keyasint,omitempty"`
+	// HasExactHotBytes and HasExactColdBytes are set, only by DescribeNode, if the range shares no such table with another.
+	HasExactHotBytes  bool `cbor:"172,keyasint,omitempty"`
+	HasExactColdBytes bool `cbor:"173,keyasint,omitempty"`
 }
 
 // reportRequest is a node's periodic message to the coordinator. It doubles as the node's heartbeat.

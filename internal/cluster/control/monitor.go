@@ -292,6 +292,7 @@ func (m *monitor) describeNode(request DescribeNodeRequest) (NodeDescription, er
 		replica := &replicas[i]
 		report := newRangeReport(replica)
 		report.HasOpenImport = len(replica.State.Import.Holds) > 0
+		report.HasExactHotBytes, report.HasExactColdBytes = !replica.HasEstimatedBytes, !replica.State.Manifest.HasEstimatedBytes()
 		if monitored := m.ranges[replica.State.Descriptor.ID]; monitored.isCurrent(replica) {
 			monitored.fillStats(&report.Stats)
 			if rate, isMeasured := monitored.inflow.getRate(m.Scheduler.Now()); isMeasured {

@@ -35,6 +35,8 @@ type job struct {
 
 	// earlierPutCount counts the puts of the loads that have ended.
 	earlierPutCount int64
+	// probePutCount counts the acknowledged puts of sendProbes, which Options.Rate does not include.
+	probePutCount, runningProbeCount atomic.Int64
 
 	wrongAnswers     failureLog
 	failedOperations failureLog
@@ -203,16 +205,16 @@ func (l *load) measureWindow(
 }
 
 func (l *load) printProgressPeriodically(ctx context.Context) {
-	var previousCount int64
+	previousCount, previousProbeCount := int64(0), l.probePutCount.Load()
 	var previousTime time.Duration
 	for sleepFor(ctx, progressInterval) == nil {
-		count, now := l.getCompletedCount(), l.getElapsed()
+		count, probeCount, now := l.getCompletedCount(), l.probePutCount.Load(), l.getElapsed()
 		wrongAnswerCount, _ := l.wrongAnswers.getFailures()
 		errorCount, _ := l.failedOperations.getFailures()
-		l.options.printProgress("%4.0f s: %.0f puts/s, %d puts outstanding, %d wrong answers, %d errors; %s",
-			now.Seconds(), float64(count-previousCount)/(now-previousTime).Seconds(),
+		l.options.printProgress("%4.0f s: %.0f puts/s and %.0f probes/s, %d puts outstanding, %d wrong answers, %d errors; %s",
+			now.Seconds(), float64(count-previousCount)/(now-previousTime).Seconds(), float64(probeCount-previousProbeCount)/(now-previousTime).Seconds(),
 			max(0, int64(now.Seconds()*float64(l.rate))-count), wrongAnswerCount, errorCount, l.store.GetMetrics(ctx).formatTotals())
-		previousCount, previousTime = count, now
+		previousCount, previousProbeCount, previousTime = count, probeCount, now
 	}
 }
 

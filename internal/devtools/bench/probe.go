@@ -10,8 +10,12 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 )
 
-// minProbeInterval bounds the rate of a probe whose puts are fast.
-const minProbeInterval = time.Millisecond
+const (
+	// minProbeInterval bounds the rate of a probe whose puts are fast.
+	minProbeInterval = time.Millisecond
+	// More probes than fullRateProbeCount share the rate of that many. Merges accumulate while a node is down.
+	fullRateProbeCount = 4
+)
 
 // probeBoundary calls change while it writes to both sides of the boundary, one put at a time on each, and returns the longest latency.
 // A range takes so few of the job's own puts that most changes would delay none of them.
@@ -37,6 +41,8 @@ func (j *job) sendProbes(ctx, changeContext context.Context, key []byte) (longes
 			j.failedOperations.addFailure(key, result.Err)
 		}
 	}})
+	j.runningProbeCount.Add(1)
+	defer j.runningProbeCount.Add(-1)
 	for isLast := false; !isLast; {
 		isLast = changeContext.Err() != nil
 		startTime := time.Now()
@@ -45,7 +51,8 @@ func (j *job) sendProbes(ctx, changeContext context.Context, key []byte) (longes
 		}
 		delay := time.Since(startTime)
 		longestDelay = max(longestDelay, delay)
-		time.Sleep(minProbeInterval - delay)
+		j.probePutCount.Add(1)
+		time.Sleep(max(minProbeInterval, minProbeInterval*time.Duration(j.runningProbeCount.Load())/fullRateProbeCount) - delay)
 	}
 	return longestDelay
 }

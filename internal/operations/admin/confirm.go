@@ -52,7 +52,7 @@ func ConfirmDisks(r *router.Router, nodeIDs []keyspace.NodeID, acceptsDataLoss b
 func (s *Status) checkDisks(problems *problemList) {
 	if nodes := s.selectNodes(func(node *NodeInfo) bool { return node.Load.HasErasedCheckpoints }); len(nodes) > 0 {
 		problems.addProblem("checkpoints_erased", SeverityCritical,
-			"Another program emptied checkpoints/*.log of "+formatIDs("node", nodes)+
+			"Another program emptied or overwrote checkpoints/*.log of "+formatIDs("node", nodes)+
 				", so a restart can lose their replicas. Ranges without an intact majority refuse writes.",
 			"Keep log rotation away from the data directories. Then restart these nodes ONE AT A TIME, "+
 				"each after the previous one has rejoined and no range is under-replicated.")

@@ -104,3 +104,25 @@ func TestRecoveryPointNamesShortLossWindow(t *testing.T) {
 		requireDescription("writes of the last 20s, including the upload backlog")
 	})
 }
+
+func TestSizesAreEstimatesWhileRangesShareTables(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		requireExactSizes := func(phase string, expectedHot, expectedCold bool) {
+			c.Sleep(time.Second)
+			for _, info := range c.ListRanges() {
+				if info.HasExactHotBytes != expectedHot || info.HasExactColdBytes != expectedCold {
+					t.Errorf("after %s the range is %+v, expected HasExactHotBytes=%t and HasExactColdBytes=%t", phase, info, expectedHot, expectedCold)
+				}
+			}
+		}
+		c.PutValue("value", "a", "x", "y", "z")
+		c.TierAll()
+		requireExactSizes("an upload", true, true)
+		c.SplitAt("b")
+		requireExactSizes("a split", false, false)
+		c.EvictAll()
+		requireExactSizes("an eviction", true, false)
+		c.MergeAt("b")
+		requireExactSizes("a merge", true, true)
+	})
+}

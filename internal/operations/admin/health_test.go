@@ -11,7 +11,9 @@ import (
 	"github.com/curlew-grid/tierkv/internal/cluster/control"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
+	"github.com/curlew-grid/tierkv/internal/operations/admin/admintest"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
 
@@ -32,26 +34,41 @@ func TestFullNodeBesideDownNodeMakesClusterUnavailable(t *testing.T) {
 
 func TestBucketOutageMakesOnlyEvictedKeysUnavailable(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
-		requireHealthInOutage := func(expected admin.Health) {
+		requireHealthInOutage := func(expected admin.Health, expectedLabel string) {
 			c.Bucket.SetFaults(objstore.Faults{IsDown: true})
 			c.Sleep(30 * time.Second)
-			if health := c.GetStatus().GetHealth(); health != expected {
-				t.Errorf("health is %s, expected %s", health, expected)
+			if status := c.GetStatus(); status.GetHealth() != expected || status.DescribeHealth() != expectedLabel {
+				t.Errorf("health is %s with label %q, expected %s with %q", status.GetHealth(), status.DescribeHealth(), expected, expectedLabel)
 			}
 			c.Bucket.SetFaults(objstore.Faults{})
 			c.WaitUntil("the cluster is healthy", func() bool { return c.GetStatus().GetHealth() == admin.HealthOK })
 		}
 		c.PutValue("value", "key")
 		c.TierAll()
-		requireHealthInOutage(admin.HealthDegraded)
+		requireHealthInOutage(admin.HealthDegraded, "degraded")
 		c.EvictAll()
-		requireHealthInOutage(admin.HealthUnavailable)
+		requireHealthInOutage(admin.HealthUnavailable, "unavailable for cold reads only")
 		status := c.GetStatus()
 		status.State.BucketFindings.LostObjectCount = 1
 		if health := status.GetHealth(); health != admin.HealthUnavailable {
 			t.Errorf("with a lost object, health is %s", health)
 		}
+		if status.ReadOnlyRanges = []keyspace.RangeID{2}; status.DescribeHealth() != "unavailable" {
+			t.Errorf("with a lost object and refused writes, the label is %q", status.DescribeHealth())
+		}
 	})
+}
+
+func TestNodeWithDamagedDataDirectoryDegradesCluster(t *testing.T) {
+	for expected, load := range map[admin.NodeHealth]nodeapi.NodeLoad{
+		admin.NodeCheckpointsErased: {HasErasedCheckpoints: true}, admin.NodeRolledBack: {IsRolledBack: true},
+	} {
+		status := admintest.NewStatus(3, 1)
+		status.Nodes[0].Load = load
+		if nodeHealth := status.Nodes[0].GetHealth(); nodeHealth != expected || status.GetHealth() != admin.HealthDegraded {
+			t.Errorf("health is %s with a node that is %s, expected degraded with %s", status.GetHealth(), nodeHealth, expected)
+		}
+	}
 }
 
 func TestStatusReadsLongBoundariesInPages(t *testing.T) {

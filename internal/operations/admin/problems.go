@@ -94,7 +94,7 @@ func (s *Status) checkQuorums(problems *problemList) {
 	}
 	if len(s.ReadOnlyRanges) > 0 {
 		problems.addProblem("writes_refused", SeverityCritical, "Writes are refused in "+formatIDs("range", s.ReadOnlyRanges)+".",
-			"A majority of their nodes is at the disk limit or down, or too few nodes have joined. The other problems say which.")
+			"A majority of their nodes is at the disk limit, damaged or down, or too few nodes have joined. The other problems say which.")
 	}
 	if !s.IsComplete {
 		problems.addProblem("ranges_missing", SeverityCritical, "Some keys have no leader that answers, and their range is unknown. A node may still hold an older replica.", getQuorumAction(downNodes, downNodes))

@@ -50,7 +50,7 @@ type Status struct {
 
 	// systemRange is nil if none of its replicas answered.
 	systemRange *RangeInfo
-	// writableNodes has the live nodes that are below their disk limit.
+	// writableNodes has the live nodes that are below their disk limit and have intact checkpoints.
 	writableNodes map[keyspace.NodeID]bool
 	// hasUnreadableKeys is set if a leader that cannot use the bucket needs it for some keys.
 	hasUnreadableKeys bool
@@ -99,7 +99,7 @@ func GetStatus(r *router.Router, deadline time.Time) (*Status, error) {
 			info.ObjectStoreFailure = description.ObjectStoreFailure
 			info.ClusterVersion, info.ReadinessBlockingReason = description.ClusterVersion, description.ReadinessBlockingReason
 			info.LeaseFailure, info.NewestClusterVersion = description.LeaseFailure, max(description.NewestClusterVersion, description.ClusterVersion)
-			status.writableNodes[node.ID] = !description.Load.IsAtDiskLimit
+			status.writableNodes[node.ID] = !description.Load.IsAtDiskLimit && !description.Load.HasErasedCheckpoints
 			status.hasUnreadableKeys = status.hasUnreadableKeys || description.HasUnreadableKeys
 			status.Divergences = append(status.Divergences, description.Divergences...)
 		}
@@ -194,8 +194,7 @@ const (
 func (s *Status) GetHealth() Health {
 	isImpaired := func(node NodeInfo) bool { return node.GetHealth().IsImpaired() }
 	switch {
-	case !s.IsComplete || len(s.UnavailableRanges)+len(s.ReadOnlyRanges) > 0 || s.State.Restore.IsActive() ||
-		s.hasLeaderWithoutLease() || s.hasUnreadableKeys || s.State.BucketFindings.LostObjectCount > 0:
+	case s.hasRefusingRanges() || s.hasFailingColdReads():
 		return HealthUnavailable
 	case !s.IsSystemAvailable || s.UnderReplicatedCount > 0 || len(s.Divergences) > 0 ||
 		slices.ContainsFunc(s.Nodes, isImpaired) || len(s.listCutLinks()) > 0:
@@ -203,6 +202,22 @@ func (s *Status) GetHealth() Health {
 	default:
 		return HealthOK
 	}
+}
+
+// DescribeHealth is GetHealth for people. It distinguishes a fault of the bucket from ranges that refuse requests.
+func (s *Status) DescribeHealth() string {
+	if s.hasFailingColdReads() && !s.hasRefusingRanges() {
+		return string(HealthUnavailable) + " for cold reads only"
+	}
+	return string(s.GetHealth())
+}
+
+func (s *Status) hasRefusingRanges() bool {
+	return !s.IsComplete || len(s.UnavailableRanges)+len(s.ReadOnlyRanges) > 0 || s.State.Restore.IsActive() || s.hasLeaderWithoutLease()
+}
+
+func (s *Status) hasFailingColdReads() bool {
+	return s.hasUnreadableKeys || s.State.BucketFindings.LostObjectCount > 0
 }
 
 func (s *Status) listNodesWithoutLease() []keyspace.NodeID {
@@ -219,14 +234,16 @@ type NodeHealth string
 
 // A node has the first of these that applies. Before NodeStopping comes the name of a degradation.Cause.
 const (
-	NodeDown          NodeHealth = "down"
-	NodeOutdated      NodeHealth = "outdated"
-	NodeWithoutLease  NodeHealth = "no-lease"
-	NodeDiskStalled   NodeHealth = "disk-stalled"
-	NodeAtDiskLimit   NodeHealth = "at-disk-limit"
-	NodeBucketFailing NodeHealth = "bucket-failing"
-	NodeStopping      NodeHealth = "stopping"
-	NodeUp            NodeHealth = "up"
+	NodeDown              NodeHealth = "down"
+	NodeOutdated          NodeHealth = "outdated"
+	NodeWithoutLease      NodeHealth = "no-lease"
+	NodeRolledBack        NodeHealth = "rolled-back"
+	NodeCheckpointsErased NodeHealth = "checkpoints-erased"
+	NodeDiskStalled       NodeHealth = "disk-stalled"
+	NodeAtDiskLimit       NodeHealth = "at-disk-limit"
+	NodeBucketFailing     NodeHealth = "bucket-failing"
+	NodeStopping          NodeHealth = "stopping"
+	NodeUp                NodeHealth = "up"
 )
 
 // IsImpaired reports whether the node degrades the cluster.
@@ -241,6 +258,10 @@ func (n *NodeInfo) GetHealth() NodeHealth {
 		return NodeOutdated
 	case n.LeaseFailure != "":
 		return NodeWithoutLease
+	case n.Load.IsRolledBack:
+		return NodeRolledBack
+	case n.Load.HasErasedCheckpoints:
+		return NodeCheckpointsErased
 	case n.Load.IsDiskStalled:
 		return NodeDiskStalled
 	case n.Load.IsAtDiskLimit:

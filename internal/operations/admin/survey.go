@@ -28,6 +28,8 @@ type RangeInfo struct {
 	Descriptor keyspace.Descriptor
 	Leader     keyspace.NodeID
 	Stats      placement.RangeStats
+	// HasExactHotBytes also covers Stats.PendingBytes. A split halves the sizes of tables, wherever its boundary is.
+	HasExactHotBytes, HasExactColdBytes bool
 	// backlogInflow is the growth of Stats.PendingBytes per second, or nil if it is unknown.
 	backlogInflow *float64
 	hasOpenImport bool
@@ -154,6 +156,7 @@ func (s *survey) listRanges(span keyspace.Span) []RangeInfo {
 		report := s.reports[route.Descriptor.ID]
 		ranges[i] = RangeInfo{
 			Descriptor: route.Descriptor, Leader: report.Route.Leader, Stats: report.Stats,
+			HasExactHotBytes: report.HasExactHotBytes, HasExactColdBytes: report.HasExactColdBytes,
 			backlogInflow: report.BacklogInflow, hasOpenImport: report.HasOpenImport,
 		}
 	}

@@ -77,6 +77,7 @@ func (s *hostedReplica) measureStatus() nodeapi.ReplicaStatus {
 	status := nodeapi.ReplicaStatus{
 		State: r.GetState(), Leader: r.GetLeaderNode(), Term: r.GetTerm(), AppliedIndex: r.GetApplied().Index, IsLeader: r.IsLeader(),
 		HotBytes: usage.HotBytes, OpenBytes: usage.OpenBytes, SealedBytes: usage.SealedBytes, OldestWriteAt: usage.OldestWriteAt, OperationCount: usage.OperationCount,
+		HasEstimatedBytes: usage.HasEstimatedBytes,
 	}
 	status.TombstoneSpan, status.HasBlockedDeletion = s.tombstoneSpan, r.HasBlockedDeletion()
 	status.HasDenseTombstones = s.tombstoneGeneration != 0 &&

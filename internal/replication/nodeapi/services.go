@@ -121,6 +121,8 @@ type ReplicaStatus struct {
 	HasDenseTombstones bool
 	// HasBlockedDeletion is set, on a leader, if a range deletion waits for the capture of a named snapshot.
 	HasBlockedDeletion bool
+	// HasEstimatedBytes is as in replica.Usage.
+	HasEstimatedBytes bool
 	// TombstoneSpan is where scans last met such tombstones, uploaded or not.
 	TombstoneSpan *TombstoneSpan
 	// HotBytes is all local data; it includes OpenBytes, of the open generation, and SealedBytes, of pending pairs.

@@ -64,6 +64,8 @@ func (r *Replica) TakeSampleKeys() []keyspace.Key {
 type Usage struct {
 	// HotBytes is all local data; it includes OpenBytes, of the open generation, and SealedBytes, of pending pairs.
 	HotBytes, OpenBytes, SealedBytes int64
+	// HasEstimatedBytes is set if a split has divided the size of a table without knowledge of its keys.
+	HasEstimatedBytes bool
 	// OldestWriteAt is the time of the oldest write in OpenBytes and SealedBytes, or zero if there is none.
 	OldestWriteAt time.Time
 	// OperationCount counts the reads and writes, weighted by size, that the replica served as leader since its last split or merge, or since the node started.
@@ -80,6 +82,7 @@ func (r *Replica) GetUsage() Usage {
 				continue
 			}
 			r.tableUsage.addSource(r.state, reference.Generation, reference.Span, reference.Bytes, reference.GetOldestWriteTime())
+			r.tableUsage.HasEstimatedBytes = r.tableUsage.HasEstimatedBytes || reference.Bytes != reference.Info.Size
 		}
 	}
 	usage := r.tableUsage

@@ -34,6 +34,9 @@ type cellJSON struct {
 	HotBytes        int64             `json:"hot_bytes"`
 	PendingBytes    int64             `json:"pending_bytes"`
 	ColdBytes       int64             `json:"cold_bytes"`
+	// IsHotEstimated also covers PendingBytes.
+	IsHotEstimated  bool `json:"is_hot_estimated,omitempty"`
+	IsColdEstimated bool `json:"is_cold_estimated,omitempty"`
 	// UnknownLoadCount is the number of ranges that Load and MaxLoad omit.
 	UnknownLoadCount int `json:"unknown_load_count,omitempty"`
 	// IsSelected is set if the cell contains the selected range. Only then are Start and End never abbreviated.
@@ -93,6 +96,8 @@ func newCellJSON(members []admin.RangeInfo, isSelected bool) cellJSON {
 		cell.HotBytes += stats.HotBytes
 		cell.PendingBytes += stats.PendingBytes
 		cell.ColdBytes += stats.ColdBytes
+		cell.IsHotEstimated = cell.IsHotEstimated || !members[i].HasExactHotBytes
+		cell.IsColdEstimated = cell.IsColdEstimated || !members[i].HasExactColdBytes
 		if !stats.HasLoad {
 			cell.UnknownLoadCount++
 		}

@@ -18,6 +18,7 @@ type overviewJSON struct {
 	Time         int64           `json:"time"`
 	ClusterID    string          `json:"cluster_id"`
 	Health       admin.Health    `json:"health"`
+	HealthLabel  string          `json:"health_label"`
 	Problems     []admin.Problem `json:"problems"`
 	RangeCount   int             `json:"range_count"`
 	ReplicaCount int             `json:"replicas"`
@@ -103,7 +104,7 @@ func newOverviewJSON(now time.Time, status *admin.Status, history []*clusterSamp
 	costSamples, isCostPartial := selectCostSamples(history)
 	return overviewJSON{
 		Time: now.UnixMilli(), ClusterID: status.State.ClusterID.String(),
-		Health: status.GetHealth(), Problems: status.ListProblems(),
+		Health: status.GetHealth(), HealthLabel: status.DescribeHealth(), Problems: status.ListProblems(),
 		RangeCount: status.RangeCount, ReplicaCount: status.State.Settings.Replicas,
 		HotBytes: status.HotBytes, PendingBytes: status.PendingBytes, ColdBytes: status.ColdBytes,
 		HasAllRanges: status.IsComplete, LeaderlessCount: len(status.UnavailableRanges),

@@ -296,6 +296,9 @@ func TestErasedCheckpointsRefuseWritesUntilRollingRestart(t *testing.T) {
 		if !slices.ContainsFunc(problems, func(p admin.Problem) bool { return p.Code == "checkpoints_erased" }) {
 			t.Fatalf("status reports %v, expected checkpoints_erased", problems)
 		}
+		if health := c.GetStatus().GetHealth(); health != admin.HealthUnavailable {
+			t.Errorf("health is %s although writes are refused", health)
+		}
 		put := kv.Request{Kind: kv.KindPut, Key: []byte("refused"), Value: []byte("value")}
 		if response := c.Router.Execute(put, c.GetDeadline()); response.Status != kv.StatusDiskLimit {
 			t.Fatalf("a put returned %v, expected StatusDiskLimit", response)

@@ -181,6 +181,16 @@ func (m Manifest) GetBytes() int64 {
 	return total
 }
 
+// HasEstimatedBytes reports whether GetBytes includes the share of a table that was cut.
+func (m Manifest) HasEstimatedBytes() bool {
+	for reference := range m.ListReferences() {
+		if reference.Bytes != reference.Table.Info.Size {
+			return true
+		}
+	}
+	return false
+}
+
 // Validate checks that every run is non-empty, sorted, disjoint and inside span.
 func (m Manifest) Validate(span keyspace.Span) error {
 	for index, run := range m.Runs {

@@ -30,7 +30,8 @@ func NewStatus(nodeCount, rangeCount int) *admin.Status {
 		wave := 1.2 + math.Sin(9*float64(i)/float64(rangeCount))
 		info := admin.RangeInfo{
 			Descriptor: keyspace.Descriptor{ID: keyspace.RangeID(i + 2), Span: keyspace.UserSpan}, Leader: keyspace.NodeID(i%nodeCount + 1),
-			Stats: placement.RangeStats{Load: 45 * wave, HasLoad: true, HotBytes: int64(wave * 140e6), PendingBytes: int64(wave * 20e6), ColdBytes: int64(20e9 + 1e6*float64(i))},
+			Stats:            placement.RangeStats{Load: 45 * wave, HasLoad: true, HotBytes: int64(wave * 140e6), PendingBytes: int64(wave * 20e6), ColdBytes: int64(20e9 + 1e6*float64(i))},
+			HasExactHotBytes: true, HasExactColdBytes: true,
 		}
 		if i > 0 {
 			info.Descriptor.Span.Start = keyspace.Key(fmt.Sprintf("m/%05d/", i))

@@ -8,6 +8,7 @@ import { updateContent } from "./patch.js";
  * @property {string} label
  * @property {string} className a color, optionally followed by "dashed"
  * @property {(point: Point) => number | undefined} getValue
+ * @property {boolean} [isClipped] drawn within the scale of the other series, unless those are all zero
  */
 
 /** @typedef {{id: string, formatValue: (value: number) => string, series: Series[]}} Chart */
@@ -66,10 +67,11 @@ export function renderChart(chart, status) {
   const [width, bottom] = [container.clientWidth, height - margin.bottom];
   const endTime = history.at(-1)?.time ?? status.time;
   const startTime = Math.min(history.at(0)?.time ?? endTime, endTime - minWindowMilliseconds);
-  const maximum = Math.max(0, ...chart.series.flatMap((series) => history.map((point) => series.getValue(point) ?? 0)));
+  const findMaximum = (/** @type {Series[]} */ list) => Math.max(0, ...list.flatMap((series) => history.map((point) => series.getValue(point) ?? 0)));
+  const maximum = findMaximum(chart.series.filter((series) => !series.isClipped)) || findMaximum(chart.series);
   const ticks = maximum > 0 ? listTicks(maximum) : [0];
   const getX = (/** @type {number} */ time) => margin.left + ((width - margin.left - margin.right) * (time - startTime)) / (endTime - startTime);
-  const getY = (/** @type {number} */ value) => bottom - ((bottom - margin.top) * value) / (ticks.at(-1) || 1);
+  const getY = (/** @type {number} */ value) => bottom - (bottom - margin.top) * Math.min(value / (ticks.at(-1) || 1), 1);
 
   const svg = createShape("svg", { width, height, role: "img", "aria-label": chart.series.map((series) => series.label).join(", ") });
   const partialBands = history.filter((point) => point.missing_node_count).map(({ time }) => {

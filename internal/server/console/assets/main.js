@@ -26,7 +26,8 @@ const charts = [
     { label: "hot get", className: "hot", getValue: (point) => point.request_rates.hot_get },
     { label: "cold get", className: "cold", getValue: (point) => point.request_rates.cold_get },
     { label: "scan", className: "scan", getValue: (point) => point.request_rates.scan },
-    { label: "failed attempts", className: "critical", getValue: (point) => point.failure_rate },
+    // A node cannot tell a retry from a new request, so this can be many times the request rate.
+    { label: "failed attempts, with retries", className: "critical dashed", isClipped: true, getValue: (point) => point.failure_rate },
   ] },
   { id: "hot-chart", formatValue: formatLatency, series: [
     { label: "write p99", className: "write", getValue: (point) => point.p99.write },

@@ -13,14 +13,18 @@ export function describeCell(cell) {
   return cell.range_count === 1 ? `Range ${cell.range}` : formatCount(cell.range_count, "range");
 }
 
+/** @param {number} byteCount @param {boolean} [isEstimated] @returns {string} */
+const formatRangeSize = (byteCount, isEstimated) => (isEstimated ? "≈ " : "") + formatSize(byteCount);
+
 /** @param {Cell} cell @returns {Record<string, Content>} */
 function listProperties(cell) {
   const properties = {
     From: createElement("span", "key", cell.start),
     To: createElement("span", "key", cell.end),
     Load: formatLoad(cell, " requests/s"),
-    Hot: `${formatSize(cell.hot_bytes)}; ${formatSize(cell.pending_bytes)} not uploaded`,
-    Cold: formatSize(cell.cold_bytes),
+    Hot: `${formatRangeSize(cell.hot_bytes, cell.is_hot_estimated)}; ${formatRangeSize(cell.pending_bytes, cell.is_hot_estimated)} not uploaded`,
+    Cold: formatRangeSize(cell.cold_bytes, cell.is_cold_estimated),
+    ...(cell.is_hot_estimated || cell.is_cold_estimated ? { "≈": "A split halves sizes, wherever the keys are" } : {}),
   };
   const createAlert = (/** @type {string} */ text) => createElement("span", "badge critical", text);
   if (cell.range_count === 1) {
@@ -51,8 +55,8 @@ function createRangeButton(cell) {
 const columns = [
   { title: "Range", className: "labelled", renderCell: createRangeButton },
   { title: "Req/s", className: "number labelled", renderCell: (cell) => formatLoad(cell) },
-  { title: "Hot", className: "number labelled", renderCell: (cell) => formatSize(cell.hot_bytes) },
-  { title: "Cold", className: "number optional", renderCell: (cell) => formatSize(cell.cold_bytes) },
+  { title: "Hot", className: "number labelled", renderCell: (cell) => formatRangeSize(cell.hot_bytes, cell.is_hot_estimated) },
+  { title: "Cold", className: "number optional", renderCell: (cell) => formatRangeSize(cell.cold_bytes, cell.is_cold_estimated) },
   { title: "Leader", className: "number labelled", renderCell: (cell) => String(cell.leader || "none") },
   { title: "From", className: "elastic", renderCell: (cell) => createElement("span", "key", cell.start) },
 ];

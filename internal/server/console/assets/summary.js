@@ -108,7 +108,7 @@ function renderCosts(status) {
 
 /** @param {Status} status @returns {void} */
 export function renderSummary(status) {
-  renderHealth(status.health, healthColors[status.health]);
+  renderHealth(status.health_label, healthColors[status.health]);
   updateContent("problems", ...status.problems.map(createProblem));
   const formatTotal = (/** @type {number} */ size) => markLowerBound(formatSize(size), !status.has_all_ranges);
   const backlogSeverity = findSeverity(status, "disk_limit", "backlog_growing");

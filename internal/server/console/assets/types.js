@@ -5,6 +5,7 @@
  * @property {number} time
  * @property {string} cluster_id
  * @property {"ok" | "degraded" | "unavailable"} health
+ * @property {string} health_label
  * @property {Problem[]} problems
  * @property {number} range_count
  * @property {number} replicas
@@ -94,6 +95,8 @@
  * @property {number} hot_bytes
  * @property {number} pending_bytes
  * @property {number} cold_bytes
+ * @property {boolean} [is_hot_estimated]
+ * @property {boolean} [is_cold_estimated]
  * @property {boolean} [is_selected]
  */
 
