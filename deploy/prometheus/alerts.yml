@@ -92,7 +92,7 @@ groups:
           summary: Requests to the bucket keep failing, so uploads and uncached cold reads wait.
           runbook: >-
             `tierkv status` shows the nodes and the error. Check the endpoint, the credentials and the bucket's policy.
-            Writes continue until the backlog limit, and nothing needs to be run once the bucket is back.
+            Writes continue until the backlog limit, and uploads resume once the bucket is back. After a change of endpoint or bucket, run `tierkv bucket accept`.
       - alert: TierkvDiskStalled
         expr: max_over_time(tierkv_disk_stalled[2m]) == 1
         for: 3m

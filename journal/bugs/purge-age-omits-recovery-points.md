@@ -6,7 +6,7 @@ Found by a model-run comparison of the documents: the setting's help promises `p
 
 **Fix.** The schedule subtracts that time first.
 
-**Remainder.** It keeps at least half of `purge_age`, so a value under 70 hours, with other defaults, is still exceeded. Recovery points must keep their objects for 29 hours, and a schedule of no cycles would rewrite all cold data continuously.
+**Remainder.** It keeps at least half of `purge_age`, so a value under 70 hours, with other defaults, is still exceeded. Recovery points must keep their objects for 29 hours, and a schedule of no cycles would rewrite all cold data continuously. Refusing such a value would refuse settings that every release has accepted, and dropping the points early would take away recoveries. `TestKnownIssueShortPurgeAgeIsExceeded` is expected to fail.
 
 **Cost.** With the defaults a rewrite is due 0.8% sooner.
 

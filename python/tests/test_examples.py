@@ -82,3 +82,10 @@ def test_tutorial_and_examples_bill_imported_and_live_readings_exactly(tmp_path)
         for month, cause in {"2027-03": "20270301000000", "2027-04": "2027-04-01T", "2027-05": "no readings", "202701": "MONTH"}.items():
             result = run_bill("second", month)
             assert (result.returncode, result.stdout, cause in result.stderr) == (1, "", True)
+
+        # The deletion stands for the snapshot's expiry.
+        run_program([BINARY, "snapshot", "delete", "bill-2027-01"], endpoints, check=True)
+        assert run_bill("bill-2027-01", "2027-01").stdout.split()[-1] == ",2162,457330"
+        assert "bill-2027-01" not in run_program([BINARY, "snapshot", "list"], endpoints, check=True).stdout
+        (tmp_path / "bill-2027-01-2027-01").rename(tmp_path / "bill-2027-01-2027-02")
+        assert "no reading of 2027-02" in run_bill("bill-2027-01", "2027-02").stderr

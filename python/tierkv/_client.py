@@ -106,7 +106,10 @@ class Client(Scanner, FeedCalls):
         )
 
     def batch_write(self, writes: Iterable[Write]) -> list[bool]:
-        """Applies up to 10,000 writes of distinct keys, each by itself. Returns whether each one's condition held. Raises BatchError if some fail."""
+        """Applies up to 10,000 writes, each by itself. Returns whether each one's condition held. Raises BatchError if some fail.
+
+        Only puts with the same if_newer may share a key.
+        """
         results = self._transport.call_batch("BatchWrite", list(writes), build_batch_request, self._timeout, is_write=True)
         return _check_results(
             [True if isinstance(result, pb.Result) else False if isinstance(result, errors.ConditionFailedError) else result for result in results]

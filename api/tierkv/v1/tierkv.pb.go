@@ -946,7 +946,7 @@ func (*Write_Delete) isWrite_Kind() {}
 
 type BatchWriteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// At most 10,000, with at most 32 MiB of keys and values.
+	// At most 10,000, with at most 32 MiB of keys, values and expected values.
 	Writes        []*Write `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1036,7 +1036,7 @@ func (x *BatchWriteResponse) GetResults() []*Result {
 
 type WriteAtomicallyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 1 to 64, with at most 4 MiB of keys and values. Each condition sees the writes before it.
+	// 1 to 64, with at most 4 MiB of keys, values and expected values. Each condition sees the writes before it.
 	Writes        []*Write `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1126,7 +1126,7 @@ func (x *WriteAtomicallyResponse) GetSkippedIndexes() []uint32 {
 
 type BatchWriteAtomicallyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// At most 10,000 writes in all, with at most 32 MiB of keys and values. Two atomic writes may share a key only
+	// At most 10,000 writes in all, with at most 32 MiB of keys, values and expected values. Two atomic writes may share a key only
 	// if they have the same `newer` condition on it, or write it identically without a condition.
 	AtomicWrites  []*WriteAtomicallyRequest `protobuf:"bytes,1,rep,name=atomic_writes,json=atomicWrites,proto3" json:"atomic_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields

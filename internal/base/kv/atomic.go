@@ -127,7 +127,7 @@ func (s *atomicSummary) addMutation(mutation *Mutation) error {
 		return ValidateAtomicCount(s.count)
 	}
 	if s.size += len(mutation.Key) + len(mutation.Value) + len(mutation.Expected); s.size > MaxAtomicSize {
-		return fmt.Errorf("atomic write has more than %d bytes of keys and values", MaxAtomicSize)
+		return fmt.Errorf("atomic write has more than %d bytes of keys, values and expected values", MaxAtomicSize)
 	}
 	if mutation.Condition != ConditionNone && (s.condition == ConditionNone || s.condition.IsNewer()) {
 		s.condition = mutation.Condition

@@ -47,7 +47,7 @@ var definitions = []definition{
 	{"purge_age", field{
 		parse:  newDurationField(func(s *Settings) *time.Duration { return &s.PurgeAge }, time.Second).parse,
 		format: func(s *Settings) string { return s.GetPurgeAge().String() },
-	}, "Time within which deleted and overwritten values leave the bucket. A range that is written to rewrites its cold data about that often."},
+	}, "Time within which deleted and overwritten values leave the bucket, unless a snapshot, feed or pin keeps them. A written range rewrites its cold data about that often."},
 	{"snapshot_rate", newSizeField(func(s *Settings) *int64 { return &s.SnapshotRate }, 64<<10),
 		"Bytes per second that a node may receive as snapshots, and may send as log entries or as snapshots to members that are behind. A busy node uses a quarter of it, or less in an overload."},
 	{"repair_delay", newDurationField(func(s *Settings) *time.Duration { return &s.RepairDelay }, time.Second),

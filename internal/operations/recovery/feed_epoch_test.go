@@ -8,6 +8,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
 	"github.com/curlew-grid/tierkv/internal/routing/feedapi"
@@ -206,5 +207,26 @@ func TestTermGapsWithoutALossAreNoGapOfAFeed(t *testing.T) {
 			t.Fatalf("the range has the forks %+v, expected 2", forks)
 		}
 		requireFeedLog(t, copied, "a=1", "a=2", "a=3")
+	})
+}
+
+func TestKnownIssueManyTermGapsEndFeedCursor(t *testing.T) {
+	nodetest.Run(t, newRangeOptions(3), func(c *nodetest.Cluster) {
+		absent := c.CreateFeed("all", "")
+		c.PutValue("first", "a")
+		requireFeedLog(t, absent, "a=first")
+		c.KillNode(c.Nodes[2])
+		testcheck.ExpectTriggeredFailure(t, "a cursor within feed_retention has a gap", func(exceedsForkLimit bool) bool {
+			for range map[bool]int{false: 64, true: 1}[exceedsForkLimit] {
+				c.KillNode(c.Nodes[0])
+				c.StartNode(c.Nodes[0])
+				c.PutValue("later", "a")
+			}
+			err := c.NewFeedCopy("all", absent.Options).CatchUp(nil)
+			if !errors.Is(err, feedapi.ErrGap) {
+				c.RequireNoError(err)
+			}
+			return err != nil
+		})
 	})
 }
