@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -34,7 +35,10 @@ func TestPausedMajorityServesNothingAfterRecovery(t *testing.T) {
 	for _, node := range removed {
 		requireNoError(t, node.Pause())
 	}
-	c.runCommand("recover", "range", "--all", "--accept-data-loss")
+	// The shell's job control can resume a paused process.
+	if output := c.runCommand("recover", "range", "--all", "--accept-data-loss"); strings.Contains(output, "nothing is lost") {
+		t.Fatalf("the recovery printed %q, expected the removal of the paused nodes", output)
+	}
 	requireNoError(t, survivor.Pause())
 
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)

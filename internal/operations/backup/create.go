@@ -61,7 +61,7 @@ func Create(r *router.Router, options Options) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	if err := c.refreshClusterVersion(); err != nil {
+	if err := c.refreshSummary(); err != nil {
 		return Report{}, err
 	}
 	return c.finishBackup(ranges)
@@ -147,7 +147,7 @@ func (c *creator) beginBackup() error {
 	}
 	c.summary, summary.ClusterID, summary.Users, summary.Revocations = summary, state.ClusterID, state.Users, state.Revocations
 	summary.Settings, summary.RetentionRules, summary.KeyGroups = state.Settings.ListAssignments(), state.Retention.Rules, state.KeyGroups
-	summary.Imports = slices.DeleteFunc(slices.Clone(state.Imports.Records), func(r importmeta.Record) bool { return r.Phase == importmeta.PhaseAborted })
+	c.addImportRecords(state.Imports.Records)
 	if err := c.adoptClusterVersion(state.GetClusterVersion()); err != nil {
 		return err
 	}
@@ -169,14 +169,29 @@ func (c *creator) adoptClusterVersion(clusterVersion int) error {
 	return c.indexed.importCluster(c.summary.ClusterID)
 }
 
-// refreshClusterVersion follows the last export, whose manifests have the formats of a finalization during the backup.
-func (c *creator) refreshClusterVersion() error {
-	if c.summary.ClusterVersion == version.Cluster {
+// addImportRecords keeps the earlier record of an import that has ended, since the backup may have caught it open.
+func (c *creator) addImportRecords(records []importmeta.Record) {
+	for _, record := range records {
+		isKnown := slices.ContainsFunc(c.summary.Imports, func(r importmeta.Record) bool { return r.ID == record.ID })
+		if !isKnown && record.Phase != importmeta.PhaseAborted {
+			c.summary.Imports = append(c.summary.Imports, record)
+		}
+	}
+}
+
+// refreshSummary follows the last export, whose manifests have the formats of a finalization during the backup, and
+// the deletions of an import that has begun during it.
+func (c *creator) refreshSummary() error {
+	// Neither happens without the system range.
+	if c.summary.ClusterVersion == version.Cluster && c.summary.HasUnconfirmedSettings {
 		return nil
 	}
 	state, _, err := c.readSystemState()
 	if err != nil {
 		return fmt.Errorf("read the system range: %w", err)
+	}
+	if c.addImportRecords(state.Imports.Records); c.summary.ClusterVersion == version.Cluster {
+		return nil
 	}
 	return c.adoptClusterVersion(state.GetClusterVersion())
 }

@@ -200,3 +200,23 @@ func TestImportBeginsInIdleRangeAfterClusterRecovery(t *testing.T) {
 		next.RequireContents()
 	})
 }
+
+func TestImportThatBeginsDuringBackupFailsAfterRestore(t *testing.T) {
+	nodetest.Run(t, newRangeOptions(3), func(source *nodetest.Cluster) {
+		importOptions := importapi.Options{Prefix: "m/", AllowsDeletedKeys: true}
+		options := backup.Options{Location: backup.DirectoryLocation(t.TempDir())}
+		source.PutValue("value", "a")
+		_, err := backup.Create(newPausingRouter(t, source, "snapshot.create", func() {
+			source.RequireNoError(importapi.Client{Router: source.Router}.BeginImport(importOptions))
+			source.DeleteRange(keyspace.NewPrefixSpan("m/erased"))
+		}), options)
+		source.RequireNoError(err)
+		c := source.StartEmptyCluster("next-")
+		_, err = backup.Restore(c.Router, backup.RestoreOptions{Options: options})
+		c.RequireNoError(err)
+		err = importapi.Client{Router: c.Router}.RunImport(importOptions, importapi.NewMemoryInput(2, map[string]string{"m/erased": "value"}, 1))
+		if err == nil || !strings.Contains(err.Error(), "has failed") {
+			t.Errorf("the run gave error %v, expected that its import has failed", err)
+		}
+	})
+}

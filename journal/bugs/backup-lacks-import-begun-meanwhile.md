@@ -1,0 +1,13 @@
+# A backup lacked the record of an import that began while it ran
+
+Found by a model-run test on real processes.
+
+**Symptom.** `backup create` waited 3 s for the bucket. Meanwhile `import begin --allow-deleted-keys` and `delete-range` ran. After `restore`, no import was listed, so the run with that option began a new one and revived the key.
+
+**Cause.** The backup copied the records only before its snapshot.
+
+**Fix.** It also adds those that are new after its last snapshot.
+
+**Cost.** One more read of the system range.
+
+**Test.** `TestImportThatBeginsDuringBackupFailsAfterRestore`.
