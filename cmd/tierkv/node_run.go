@@ -209,7 +209,9 @@ func openNodeListeners(options *nodeOptions, certificates *certificate.Source, m
 		} else {
 			*current.listener = server.LimitConnections(socket, int(maxCount))
 		}
-		if listeners.hasTLS {
+		if listeners.hasTLS && current.listener == &listeners.resp {
+			*current.listener = resp.NewTLSListener(*current.listener, certificates.NewServerConfig(current.protocols...))
+		} else if listeners.hasTLS {
 			*current.listener = tls.NewListener(*current.listener, certificates.NewServerConfig(current.protocols...))
 		}
 	}

@@ -8,7 +8,7 @@
 
 **Fix.** While replies are undelivered, a stop waits for 30 s, which is what a running node gives a client that does not read. guarantees.md now says, as deployment.md did, to resend only after the end of the stream.
 
-**No complete fix exists.** A stop must end, and a client can always read later. It then gets a reset, so it can tell that the outcomes are unknown.
+**No complete fix exists.** A stop must end, and a client can always read later. It then gets a reset, so it can tell that the outcomes are unknown (`TestKnownIssueInputAfterStopDiscardsReplies`).
 This file first claimed that it never sees an orderly end. A model-run test disproved that: Linux reports the reset once, and if a send gets it, the reads return the buffered replies and then the end of the stream. The manual now counts a failed send too.
 The suggested fix, to start a write only if its reply fits the client's receive window, was rejected by reasoning: it stalls a client that sends first and reads later after about 25,000 writes,
 moves the input of ordinary redis-py pipelines into the backlog, where a small node refuses it, and does not help a client whose system discards received data at a reset.

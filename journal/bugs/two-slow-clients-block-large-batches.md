@@ -13,6 +13,6 @@ A gRPC response is one message, and its connection was already closed after 2 s 
 
 **Rejected.** Closing the slow client fails a legal request. An error as an element of the array is valid RESP, but redis-py returns it among the values without raising.
 
-**Cost.** Those keys are read twice, and if one fails the second time, the connection ends inside the reply. No later command has started then.
+**Cost.** Those keys are read twice, and if one [fails the second time](outage-cuts-resumed-reply.md), the connection ends inside the reply. No later command has started then.
 
 **Tests.** `TestSlowClientsDoNotKeepLargeBatchesQueued`, `TestClientThatReadsNothingKeepsNoLargeBatchQueued`, `TestFailureInAResumedReplyEndsTheConnection`. They replace a test whose delivery blocked for ever outside any session.

@@ -2,7 +2,9 @@ package resp
 
 import (
 	"testing"
+	"time"
 
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 )
 
@@ -19,4 +21,9 @@ func TestKnownIssueStopCutsPausedPipeline(t *testing.T) {
 		replies, _ := runPipelineAtStop(t, pause, encodeWrites(10, 1), encodeWrites(10, 1))
 		return len(replies) < 20
 	})
+}
+
+func TestKnownIssueLongOutageCutsResumedReply(t *testing.T) {
+	isCut := isResumedReplyCut(t, resumptionFault{failure: kv.StatusRetry, duration: time.Minute})
+	testcheck.ExpectFailure(t, isCut, "the connection ends inside the reply of an MGET")
 }

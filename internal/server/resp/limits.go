@@ -34,6 +34,8 @@ const (
 	maxBacklogSize = 256 << 20
 	// lingerTimeout lets a client finish sending after a refusal or a shutdown, since closing a socket with unread input discards the replies.
 	lingerTimeout = time.Second
+	// refusalHandshakeTimeout bounds the TLS handshake of a connection above the limit, which is often reached while the CPUs are busy.
+	refusalHandshakeTimeout = 5 * time.Second
 )
 
 // limitError is a limit that ends a connection, after a reply that names it.
@@ -209,7 +211,12 @@ func (c *limitedConnection) discardInput() {
 // refuseConnection answers a connection above getConnectionLimit as Redis does.
 func refuseConnection(connection net.Conn) {
 	defer connection.Close()
-	_ = connection.SetDeadline(time.Now().Add(lingerTimeout))
-	_, _ = io.WriteString(connection, "-ERR max number of clients reached\r\n")
+	// TLS counts a record whose write has timed out, so the client would fail to decrypt the closing alert. The write does not block.
+	_ = connection.SetReadDeadline(time.Now().Add(refusalHandshakeTimeout))
+	_ = connection.SetWriteDeadline(time.Now().Add(transferTimeout))
+	if _, err := io.WriteString(connection, "-ERR max number of clients reached\r\n"); err != nil {
+		return
+	}
+	_ = connection.SetReadDeadline(time.Now().Add(lingerTimeout))
 	_, _ = io.Copy(io.Discard, connection)
 }

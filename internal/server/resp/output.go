@@ -1,7 +1,6 @@
 package resp
 
 import (
-	"crypto/tls"
 	"net"
 	"time"
 )
@@ -91,11 +90,4 @@ func (c *limitedConnection) waitForDelivery(maxUndeliveredSize int, isCancelled 
 		previousSize = size
 		time.Sleep(interval)
 	}
-}
-
-func unwrapTLS(connection net.Conn) net.Conn {
-	if secured, isTLS := connection.(*tls.Conn); isTLS {
-		return secured.NetConn()
-	}
-	return connection
 }

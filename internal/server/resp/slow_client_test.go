@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -33,9 +34,9 @@ func (r slowReader) Read(buffer []byte) (int, error) {
 }
 
 // sendToNewSession sends input and QUIT to a new session, and returns the client's end of its connection.
-func sendToNewSession(t *testing.T, commands *batch, input string) net.Conn {
+func sendToNewSession(ctx context.Context, commands *batch, input string) net.Conn {
 	clientEnd, serverEnd := net.Pipe()
-	go serveConnection(newTestConnection(t.Context(), serverEnd, DefaultTimeout), commands, nil)
+	go serveConnection(newTestConnection(ctx, serverEnd, DefaultTimeout), commands, nil)
 	go func() { _, _ = io.WriteString(clientEnd, input+"QUIT\n") }()
 	return clientEnd
 }
@@ -43,29 +44,45 @@ func sendToNewSession(t *testing.T, commands *batch, input string) net.Conn {
 // largeReadKeyCount keys exceed every pool of the smallest memory limit.
 const largeReadKeyCount = 13_000
 
+// resumptionFault starts after the first second. For duration, reads of the key "slow12999" get failure.
+type resumptionFault struct {
+	failure  kv.Status
+	duration time.Duration
+	// With isStop, the slow clients' node stops after 3 s, and they need 26 s for their replies.
+	isStop bool
+}
+
 // runSlowMultiGets has three clients read large MGETs slowly while a fourth runs one, and returns the replies of all.
-// Each value is its key with padding. After the first second, reads of the key "slow12999" get failure.
-func runSlowMultiGets(t *testing.T, failure kv.Status) (slowReplies []string, promptReply string) {
+// Each value is its key with padding.
+func runSlowMultiGets(t *testing.T, fault resumptionFault) (slowReplies []string, promptReply string) {
 	runWithFakeClock(t, func(t *testing.T, cluster *kvtest.Cluster, clusterRouter *router.Router) {
 		startTime := time.Now()
 		cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, _ func() kv.Response) {
-			if string(call.Key) == "slow12999" && failure != kv.StatusOK && time.Since(startTime) > time.Second {
-				call.Complete(kv.Response{Status: failure})
+			if faultAge := time.Since(startTime) - time.Second; string(call.Key) == "slow12999" && faultAge > 0 && faultAge < fault.duration {
+				call.Complete(kv.Response{Status: fault.failure})
 			} else {
 				call.Complete(kv.Response{Value: fmt.Appendf(nil, "%500s", call.Key)})
 			}
 		})
+		serverContext, stop := context.WithCancel(t.Context())
+		defer stop()
+		bytesPerSecond := 100_000
+		if fault.isStop {
+			bytesPerSecond = len(encodeMultiGetReply("slow")) / 26
+			time.AfterFunc(3*time.Second, stop)
+		}
 		startRead := func(prefix string) net.Conn {
-			return sendToNewSession(t, newTestBatch(clusterRouter, DefaultTimeout), encodeCommand(append([]string{"MGET"}, listKeys(prefix, largeReadKeyCount)...)...))
+			return sendToNewSession(serverContext, newTestBatch(clusterRouter, DefaultTimeout), encodeCommand(append([]string{"MGET"}, listKeys(prefix, largeReadKeyCount)...)...))
 		}
 		ctx, stopWaiting := context.WithCancel(t.Context())
+		defer stopWaiting()
 		var clients sync.WaitGroup
 		slowReplies = make([]string, 3)
 		for index := range slowReplies {
 			clients.Go(func() {
 				connection := startRead("slow")
 				defer connection.Close()
-				output, _ := io.ReadAll(bufio.NewReader(slowReader{ctx, connection, 100_000}))
+				output, _ := io.ReadAll(bufio.NewReader(slowReader{ctx, connection, bytesPerSecond}))
 				slowReplies[index] = string(output)
 			})
 		}
@@ -74,7 +91,9 @@ func runSlowMultiGets(t *testing.T, failure kv.Status) (slowReplies []string, pr
 		defer connection.Close()
 		output, _ := io.ReadAll(connection)
 		promptReply = string(output)
-		stopWaiting()
+		if !fault.isStop {
+			stopWaiting()
+		}
 		clients.Wait()
 	})
 	return slowReplies, promptReply
@@ -90,7 +109,7 @@ func encodeMultiGetReply(prefix string) string {
 }
 
 func TestSlowClientsDoNotKeepLargeBatchesQueued(t *testing.T) {
-	slowReplies, promptReply := runSlowMultiGets(t, kv.StatusOK)
+	slowReplies, promptReply := runSlowMultiGets(t, resumptionFault{})
 	if promptReply != encodeMultiGetReply("prompt") {
 		t.Errorf("the prompt client got %d bytes, %.80q", len(promptReply), promptReply)
 	}
@@ -102,7 +121,7 @@ func TestSlowClientsDoNotKeepLargeBatchesQueued(t *testing.T) {
 }
 
 func TestFailureInAResumedReplyEndsTheConnection(t *testing.T) {
-	slowReplies, _ := runSlowMultiGets(t, kv.StatusFailed)
+	slowReplies, _ := runSlowMultiGets(t, resumptionFault{failure: kv.StatusFailed, duration: time.Hour})
 	expected, truncatedCount := encodeMultiGetReply("slow"), 0
 	for index, reply := range slowReplies {
 		if !strings.HasPrefix(expected, reply) {
@@ -116,6 +135,20 @@ func TestFailureInAResumedReplyEndsTheConnection(t *testing.T) {
 	}
 }
 
+func isResumedReplyCut(t *testing.T, fault resumptionFault) bool {
+	slowReplies, _ := runSlowMultiGets(t, fault)
+	expected := encodeMultiGetReply("slow")
+	return slices.ContainsFunc(slowReplies, func(reply string) bool { return reply != expected })
+}
+
+func TestResumedReplyOutlastsAnOutageOrAStop(t *testing.T) {
+	for _, fault := range []resumptionFault{{failure: kv.StatusRetry, duration: 25 * time.Second}, {isStop: true}} {
+		if isResumedReplyCut(t, fault) {
+			t.Errorf("%+v: a client did not get all values and the next reply", fault)
+		}
+	}
+}
+
 func TestSlowReadersDoNotShortenMixedPipelines(t *testing.T) {
 	runWithFakeClock(t, func(t *testing.T, cluster *kvtest.Cluster, clusterRouter *router.Router) {
 		// The slow clients are twice as many as fill the budget. Parts of 32 writes would take 125 rounds.
@@ -125,7 +158,7 @@ func TestSlowReadersDoNotShortenMixedPipelines(t *testing.T) {
 		startPipeline := func(input string) net.Conn {
 			commands := newTestBatch(clusterRouter, DefaultTimeout)
 			commands.writes.budget = budget
-			return sendToNewSession(t, commands, input)
+			return sendToNewSession(t.Context(), commands, input)
 		}
 		var clients sync.WaitGroup
 		defer clients.Wait()

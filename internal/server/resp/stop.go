@@ -104,7 +104,18 @@ func (c *limitedConnection) readSocket(buffer []byte) (int, error) {
 	return count, err
 }
 
+// readAtStop renews timeout while the parts of a TLS record arrive.
 func (c *limitedConnection) readAtStop(buffer []byte, timeout time.Duration) (count int, err error) {
+	for {
+		receivedSize := getRecordProgress(c.Conn).receivedSize
+		count, err = c.readWithTimeout(buffer, timeout)
+		if count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || getRecordProgress(c.Conn).receivedSize == receivedSize || !c.isAuthenticated() {
+			return count, err
+		}
+	}
+}
+
+func (c *limitedConnection) readWithTimeout(buffer []byte, timeout time.Duration) (count int, err error) {
 	// The stop interrupts reads once, and may do so after the first new deadline.
 	for deadline := time.Now().Add(min(timeout, time.Until(c.getTransferDeadline()))); ; {
 		_ = c.SetReadDeadline(deadline)
@@ -143,13 +154,14 @@ func (c *limitedConnection) detectStream() bool {
 	if c.hasPipelinedWrites {
 		pauseTimeout = maxPipelinePause
 	}
-	// boundaryExcess is the time of the waits after the end of a line, minus that of the others.
+	// boundaryExcess is the time of the waits after the end of a line and of its TLS record, minus that of the others.
 	var boundaryExcess time.Duration
 	var waitSign int
 	read := func(buffer []byte) (int, error) {
-		startTime := time.Now()
+		startTime, earlierDuration := time.Now(), getRecordProgress(c.Conn).insideDuration
 		count, err := c.readAtStop(buffer, max(stopInputTimeout, min(pauseTimeout, time.Until(endTime))))
-		if boundaryExcess += time.Duration(waitSign) * time.Since(startTime); count > 0 && buffer[count-1] == '\n' {
+		insideDuration := getRecordProgress(c.Conn).insideDuration - earlierDuration
+		if boundaryExcess += time.Duration(waitSign)*(time.Since(startTime)-insideDuration) - insideDuration; count > 0 && buffer[count-1] == '\n' {
 			waitSign = 1
 		} else {
 			waitSign = -1

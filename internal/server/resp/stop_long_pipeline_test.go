@@ -27,6 +27,10 @@ const (
 
 // runClientAtStop stops the node at its first write, and returns the number of executed writes. Each takes stopWriteDuration.
 func runClientAtStop(t *testing.T, runClient func(net.Conn)) (executedCount int) {
+	return runWrappedClientAtStop(t, func(_ *testing.T, clientEnd, serverEnd net.Conn) (net.Conn, net.Conn) { return clientEnd, serverEnd }, runClient)
+}
+
+func runWrappedClientAtStop(t *testing.T, wrapEnds func(t *testing.T, clientEnd, serverEnd net.Conn) (net.Conn, net.Conn), runClient func(net.Conn)) (executedCount int) {
 	runWithFakeClock(t, func(t *testing.T, cluster *kvtest.Cluster, clusterRouter *router.Router) {
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
@@ -38,6 +42,7 @@ func runClientAtStop(t *testing.T, runClient func(net.Conn)) (executedCount int)
 		})
 		clientEnd, serverEnd := net.Pipe()
 		defer clientEnd.Close()
+		clientEnd, serverEnd = wrapEnds(t, clientEnd, serverEnd)
 		startTime := time.Now()
 		go serveConnection(newTestConnection(ctx, serverEnd, DefaultTimeout), newTestBatch(clusterRouter, DefaultTimeout), nil)
 		if runClient(clientEnd); time.Since(startTime) > StopTimeout {

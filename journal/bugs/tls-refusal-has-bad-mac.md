@@ -1,0 +1,11 @@
+# A Redis client above the connection limit got "bad record MAC"
+
+**Found by** a model-run test with 2,500 TLS connections on a node without spare CPU time.
+
+**Cause.** The handshake and the refusal shared a deadline of 1 s. If it passed between them, TLS counted the refusal's record without sending it, and the client could not decrypt the closing alert.
+
+**Fix.** The handshake's input has 5 s and the output 30 s. The second for the client's remaining input starts after the refusal.
+
+**Cost.** A refused client that sends no handshake keeps its descriptor for 5 s instead of 1 s.
+
+**Test.** `TestRefusalFollowsASlowTLSHandshake`.
