@@ -1,9 +1,19 @@
-# Python's keepalive ends a large call on a slow link (open)
+# Python's keepalive ended a large call on a slow link
 
 **Found by** a model-run test through a proxy. A put of 4 MB ended as unknown after 6 s at 4 and 2 Mbit/s, and a get had no result in 60 s. Both passed at 10 Mbit/s.
 
-**Cause,** by reading. The client detects a paused node by HTTP/2 pings with a timeout of 5 s, and a ping waits behind the data in the link's buffers.
+**Cause.** The client detects a paused node by HTTP/2 pings with a timeout of 5 s, and a ping waits behind the data in the link's buffers.
 
-**Not tried.** A longer timeout delays every failover by as much. Large calls could use a second channel with a timeout of their own, but a get's size is unknown in advance.
+**Fix.** Requests from 512 KiB use a second connection, whose pings have 60 s. A response's size is unknown in advance, so a read or feed moves there after a ping has timed out.
+The first connection still selects the endpoints, and its failure discards the second, which could stay with a paused node behind a load balancer.
+gRPC 1.78 applies the shorter `keepalive_timeout_ms` only to TCP's acknowledgements. If a release applies it to pings, the test fails.
 
-**Test.** `test_large_put_crosses_slow_link` in python/tests/test_known_issues.py.
+**A wrong first version** left a discarded channel to reference counting. A traceback kept it, so gRPC did not stop before a fork. An endpoint now closes all channels that still exist.
+
+**Rejected.** A longer timeout for all calls delays every failover. Cancelling a call when the first connection fails needs a thread, which cannot start at exit.
+
+**Limits.** A link that buffers 5 s of many smaller concurrent writes, or 60 s of any data, still ends them.
+
+**Cost.** A second connection for each node that gets large requests. A large write to a node that has just paused ends as unknown at its attempt's deadline, 15 s by default, instead of after 6 s. A large read on a slow link first loses 6 s.
+
+**Tests.** `test_large_messages_cross_slow_link` and `test_close_ends_a_replaced_bulk_channel` in python/tests/test_slow_link.py.

@@ -3,6 +3,7 @@
 import contextlib
 import threading
 import time
+import weakref
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -23,10 +24,12 @@ _CHANNEL_OPTIONS = [
     # Pings close the connection to a node that is paused or cut off.
     ("grpc.keepalive_time_ms", 1000),
     ("grpc.keepalive_timeout_ms", 5000),
-    ("grpc.http2.ping_timeout_ms", 5000),
     ("grpc.keepalive_permit_without_calls", 1),
     ("grpc.http2.max_pings_without_data", 0),
 ]
+# A ping waits behind the data in the link's buffers, so large messages have their own connection with a longer timeout.
+# On both, keepalive_timeout_ms also limits how long TCP waits for an acknowledgement.
+_PING_TIMEOUT_MILLISECONDS, _BULK_PING_TIMEOUT_MILLISECONDS = 5000, 60_000
 _STATES_BY_NUMBER = {state.value[0]: state for state in grpc.ChannelConnectivity}
 _FILE_CHECK_INTERVAL_SECONDS = 1
 # Each check of a state releases the interpreter's lock, which slows the other threads.
@@ -36,15 +39,26 @@ _STATE_CHECK_INTERVAL_SECONDS = 0.01
 class Channel:
     """A gRPC channel and its methods. One that is replaced closes itself after its last call."""
 
-    def __init__(self, address: str, tls_files: Sequence[bytes | None]) -> None:
+    def __init__(self, address: str, tls_files: Sequence[bytes | None], ping_timeout_milliseconds: int) -> None:
         self.next_check_time = 0.0
+        options = [*_CHANNEL_OPTIONS, ("grpc.http2.ping_timeout_ms", ping_timeout_milliseconds)]
         credentials = tls_files and grpc.ssl_channel_credentials(*tls_files)
-        self.channel = grpc.secure_channel(address, credentials, _CHANNEL_OPTIONS) if credentials else grpc.insecure_channel(address, _CHANNEL_OPTIONS)
+        self.channel = grpc.secure_channel(address, credentials, options) if credentials else grpc.insecure_channel(address, options)
         self.methods: dict[str, Any] = {
             method.name: self.channel.unary_unary(f"/{service.full_name}/{method.name}", response_deserializer=GetMessageClass(method.output_type).FromString)
             for service in pb.DESCRIPTOR.services_by_name.values()
             for method in service.methods
         }
+        # Endpoint.get_bulk_channel sets this. It is replaced together with this channel.
+        self.bulk_channel: Channel | None = None
+
+    def get_state(self) -> grpc.ChannelConnectivity:
+        """Also starts to connect."""
+        # The public way, subscribe, is late, and needs threads, which cannot start at exit and keep gRPC from stopping.
+        return _STATES_BY_NUMBER[self.channel._channel.check_connectivity_state(True)]
+
+    def is_connected(self) -> bool:
+        return bool(self.get_state() == grpc.ChannelConnectivity.READY)
 
 
 class Endpoint:
@@ -57,6 +71,8 @@ class Endpoint:
         self._tls_files, self._file_check_time = self._read_tls_files(), time.monotonic()
         self._lock = threading.Lock()
         self._channel: Channel | None = None
+        # An exception's traceback can keep a replaced channel, and so gRPC's threads, until close_channel.
+        self._open_channels: weakref.WeakSet[Channel] = weakref.WeakSet()
         self._is_closed = False
         fork_guard.add_owner(self)
 
@@ -72,17 +88,33 @@ class Endpoint:
         if channel := self._channel:
             return channel
         with self._lock:
-            if self._is_closed:
-                raise errors.InvalidArgumentError("the client is closed")
-            self._channel = self._channel or Channel(self.address, self._tls_files)
+            self._channel = self._channel or self._open_channel(_PING_TIMEOUT_MILLISECONDS)
             return self._channel
+
+    def _open_channel(self, ping_timeout_milliseconds: int) -> Channel:
+        if self._is_closed:
+            raise errors.InvalidArgumentError("the client is closed")
+        self._open_channels.add(channel := Channel(self.address, self._tls_files, ping_timeout_milliseconds))
+        return channel
+
+    def get_bulk_channel(self) -> Channel:
+        """Returns the channel for large messages, which detects a paused node late."""
+        if (bulk_channel := self.get_channel().bulk_channel) and bulk_channel.is_connected():
+            return bulk_channel
+        self._reload_tls_files_if_due()
+        channel = self.get_channel()
+        with self._lock:
+            channel.bulk_channel = bulk_channel = channel.bulk_channel or self._open_channel(_BULK_PING_TIMEOUT_MILLISECONDS)
+        return bulk_channel
 
     def get_state(self) -> grpc.ChannelConnectivity:
         """Also starts to connect, with the current TLS files."""
-        # The public way, subscribe, is late, and needs threads, which cannot start at exit and keep gRPC from stopping.
-        state = _STATES_BY_NUMBER[self.get_channel().channel._channel.check_connectivity_state(True)]
-        if state != grpc.ChannelConnectivity.READY and time.monotonic() > self._file_check_time + _FILE_CHECK_INTERVAL_SECONDS and self.reload_tls_files():
-            return self.get_state()
+        channel = self.get_channel()
+        if (state := channel.get_state()) != grpc.ChannelConnectivity.READY:
+            # The bulk channel could stay connected to the failed node after another has taken its address.
+            channel.bulk_channel = None
+            if self._reload_tls_files_if_due():
+                return self.get_state()
         return state
 
     def is_connected(self) -> bool:
@@ -93,6 +125,9 @@ class Endpoint:
             return False
         channel.next_check_time = time.monotonic() + _STATE_CHECK_INTERVAL_SECONDS
         return True
+
+    def _reload_tls_files_if_due(self) -> bool:
+        return time.monotonic() > self._file_check_time + _FILE_CHECK_INTERVAL_SECONDS and self.reload_tls_files()
 
     def reload_tls_files(self) -> bool:
         """Returns whether they have changed, so that the next call opens another channel."""
@@ -105,8 +140,9 @@ class Endpoint:
 
     def close_channel(self) -> None:
         with self._lock:
-            channel, self._channel = self._channel, None
-        if channel:
+            channels, self._channel = list(self._open_channels), None
+            self._open_channels.clear()
+        for channel in channels:
             channel.channel.close()
 
     def close(self) -> None:

@@ -22,6 +22,8 @@ Item = TypeVar("Item")
 
 # A batch has up to 32 MiB of keys and values.
 _MAX_MESSAGE_BYTES = 33 << 20
+# A request of this size takes the 5 s of a ping at 0.8 Mbit/s.
+_MIN_BULK_BYTES = 512 << 10
 _MIN_BACKOFF_SECONDS, _MAX_BACKOFF_SECONDS = 0.002, 0.25
 # gRPC takes a deadline that overflows for one that has passed.
 _MIN_ATTEMPT_SECONDS, _MAX_ATTEMPT_SECONDS = 10, 3600
@@ -82,21 +84,27 @@ class Transport:
         It raises that error once attempts have failed for timeout seconds without a response.
         """
         attempts = None
+        # A stream has no deadline, so it takes a bulk channel only where a ping has timed out since the last response.
+        slow_endpoints: set[Endpoint] = set()
         with fork_guard.track_call():
             if not self._has_compared_clusters:
                 self._call_until("BatchGet", pb.BatchGetRequest(), time.monotonic() + timeout, is_write=False)
             while True:
                 endpoint = self._select_endpoint(time.monotonic() + min(timeout, _MIN_ATTEMPT_SECONDS))
                 channel = endpoint.get_channel()
-                start_call = channel.channel.unary_stream(f"/tierkv.v1.KV/{method}", response_deserializer=decode)
+                call_channel = endpoint.get_bulk_channel() if endpoint in slow_endpoints else channel
+                start_call = call_channel.channel.unary_stream(f"/tierkv.v1.KV/{method}", response_deserializer=decode)
                 call = start_call(request.SerializeToString(), metadata=self._metadata)
                 try:
                     for response in call:
                         attempts = None
+                        slow_endpoints.clear()
                         yield response
                     return
                 except grpc.RpcError as failure:
                     error, endpoint.penalty_end_time = _convert_failure(endpoint, channel, failure, is_write=False), time.monotonic() + _PENALTY_SECONDS
+                    if _is_ping_timeout(error):
+                        slow_endpoints.add(endpoint)
                     attempts = attempts or _iterate_attempts(time.monotonic() + timeout)
                     # The node has already waited for its ranges, as another would.
                     is_stalled = failure.code() == grpc.StatusCode.DEADLINE_EXCEEDED
@@ -109,6 +117,7 @@ class Transport:
         payload = request.SerializeToString()
         if len(payload) > _MAX_MESSAGE_BYTES:
             raise errors.InvalidArgumentError(f"the request has {len(payload)} bytes; a batch has at most 32 MiB of keys and values, and a value 4 MiB")
+        is_bulk = len(payload) >= _MIN_BULK_BYTES
         with fork_guard.track_call():
             for remaining_seconds in _iterate_attempts(deadline):
                 # A node retries until the end of the attempt, so half of the time is left for other nodes.
@@ -118,11 +127,13 @@ class Transport:
                 try:
                     if not self._has_compared_clusters:
                         self._compare_clusters(endpoint, attempt_deadline)
-                    return self._call_endpoint(endpoint, method, payload, attempt_deadline, is_write)
+                    return self._call_endpoint(endpoint, method, payload, attempt_deadline, is_write=is_write, is_bulk=is_bulk)
                 except (errors.UnavailableError, errors.OutcomeUnknownError) as error:
                     endpoint.penalty_end_time, last_error = time.monotonic() + _PENALTY_SECONDS, error
                     if isinstance(error, errors.OutcomeUnknownError):
                         break
+                    # The size of a response is not known in advance.
+                    is_bulk = is_bulk or _is_ping_timeout(error)
         raise last_error
 
     def _select_endpoint(self, deadline: float) -> Endpoint:
@@ -166,13 +177,14 @@ class Transport:
             raise _convert_failure(endpoint, channel, failure, is_write=False) from None
         return str(dict(call.initial_metadata()).get(_CLUSTER_HEADER, ""))
 
-    def _call_endpoint(self, endpoint: Endpoint, method: str, payload: bytes, deadline: float, is_write: bool) -> Any:
-        if is_write and not endpoint.is_connected():
+    def _call_endpoint(self, endpoint: Endpoint, method: str, payload: bytes, deadline: float, *, is_write: bool, is_bulk: bool) -> Any:
+        if is_write and not (endpoint.get_bulk_channel() if is_bulk else endpoint).is_connected():
             # A write that times out while it connects has the same status as one without a response, so a read of no keys connects first.
-            self._call_endpoint(endpoint, "BatchGet", b"", deadline, is_write=False)
+            self._call_endpoint(endpoint, "BatchGet", b"", deadline, is_write=False, is_bulk=is_bulk)
         channel, timeout = endpoint.get_channel(), deadline - time.monotonic()
+        call_channel = endpoint.get_bulk_channel() if is_bulk else channel
         try:
-            response = channel.methods[method](payload, timeout=timeout, metadata=self._metadata)
+            response = call_channel.methods[method](payload, timeout=timeout, metadata=self._metadata)
         except grpc.RpcError as failure:
             raise _convert_failure(endpoint, channel, failure, is_write) from None
         if deadline - time.monotonic() < timeout / 4:
@@ -187,6 +199,10 @@ def _convert_failure(endpoint: Endpoint, channel: Channel, failure: grpc.RpcErro
     if isinstance(error, errors.UnauthenticatedError) and (endpoint.reload_tls_files() or endpoint.get_channel() is not channel):
         return errors.UnavailableError(f"the TLS files have changed since the connection was made: {error}")
     return error
+
+
+def _is_ping_timeout(error: errors.Error) -> bool:
+    return "ping timeout" in str(error)
 
 
 def _iterate_attempts(deadline: float) -> Iterator[float]:
