@@ -12,7 +12,7 @@ gRPC 1.78 applies the shorter `keepalive_timeout_ms` only to TCP's acknowledgeme
 
 **Rejected.** A longer timeout for all calls delays every failover. Cancelling a call when the first connection fails needs a thread, which cannot start at exit.
 
-**Limits.** A link that buffers 5 s of many smaller concurrent writes, or 60 s of any data, still ends them.
+**Limits.** A link that buffers 5 s of smaller writes (`test_smaller_put_crosses_slower_link`), or 60 s of any data, still ends them. A lower threshold would delay the failover of ordinary batches.
 
 **Cost.** A second connection for each node that gets large requests. A large write to a node that has just paused ends as unknown at its attempt's deadline, 15 s by default, instead of after 6 s. A large read on a slow link first loses 6 s.
 

@@ -81,3 +81,10 @@ def test_close_ends_a_replaced_bulk_channel(client):
     client.close()
     with pytest.raises(ValueError, match="closed"):
         bulk_channel.methods["BatchGet"](b"")
+
+
+@pytest.mark.xfail(raises=tierkv.OutcomeUnknownError, strict=True, reason="see docs/known-issues.md")
+def test_smaller_put_crosses_slower_link(endpoints):
+    with start_slow_proxy(endpoints.split(",")[0], 15_000) as address, tierkv.Client(address, timeout=120) as client:
+        client.put(b"slow/small", b"value")
+        client.put(b"slow/medium", random.Random(1).randbytes(500_000))
