@@ -188,7 +188,7 @@ func TestMirrorExampleFollowsThroughKills(t *testing.T) {
 	requireNoError(t, err)
 	defer log.Close()
 	startMirror := func() (kill func()) {
-		command := exec.Command(program, "-feed", "standby", "-prefix", "m/", "-cursor-file", filepath.Join(directory, "cursor"),
+		command := exec.Command(program, "-feed", "standby", "-cursor-file", filepath.Join(directory, "cursor"),
 			"-source", strings.Join(source.GetEndpoints(), ","), "-target", strings.Join(target.GetEndpoints(), ","))
 		command.Stdout, command.Stderr = log, log
 		requireNoError(t, command.Start())
@@ -210,7 +210,7 @@ func TestMirrorExampleFollowsThroughKills(t *testing.T) {
 	waitForEquality := func() {
 		waitUntil(t, func() error {
 			output, _ := os.ReadFile(logPath)
-			if expected, actual := source.runCommand("scan"), target.runCommand("scan"); expected != actual || !strings.Contains(string(output), " changes, lag ") {
+			if expected, actual := source.runCommand("scan", "--prefix", "m/"), target.runCommand("scan", "--prefix", "m/"); expected != actual || !strings.Contains(string(output), " changes, lag ") {
 				return fmt.Errorf("the source has %d bytes of entries and the target %d; the mirror printed:\n%s", len(expected), len(actual), output)
 			}
 			return nil
@@ -219,6 +219,8 @@ func TestMirrorExampleFollowsThroughKills(t *testing.T) {
 
 	writeRound()
 	target.runCommand("put", "m/extra", "is deleted by the copy")
+	target.runCommand("put", "other/target", "stays")
+	source.runCommand("put", "other/source", "is not copied")
 	source.runCommand("feed", "create", "standby", "--prefix", "m/")
 	killMirror := startMirror()
 	writeRound()
@@ -233,6 +235,9 @@ func TestMirrorExampleFollowsThroughKills(t *testing.T) {
 	startMirror()
 	writeRound()
 	waitForEquality()
+	if keys := target.runCommand("scan", "--prefix", "other/"); !strings.Contains(keys, "other/target") || strings.Contains(keys, "other/source") {
+		t.Errorf("outside the feed the target has %q, expected only its own key", keys)
+	}
 }
 
 func TestRevocationEndsFeedStreamsThatDoNotReceive(t *testing.T) {

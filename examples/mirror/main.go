@@ -15,6 +15,7 @@ import (
 	"iter"
 	"log"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -41,7 +42,7 @@ func main() {
 	var source, target, prefix string
 	addFlag(&source, "source", "comma-separated `addresses` of the cluster with the feed")
 	addFlag(&target, "target", "`addresses` of the copy")
-	addFlag(&prefix, "prefix", "the feed's prefix, or a longer `key`")
+	addFlag(&prefix, "prefix", "a `key` that starts with the feed's prefix (default that prefix)")
 	addFlag(&m.feedName, "feed", "`name` of the feed")
 	addFlag(&m.cursorPath, "cursor-file", "`path` of the file that holds the position")
 	if flag.Parse(); source == "" || target == "" || m.feedName == "" || m.cursorPath == "" || flag.NArg() > 0 {
@@ -81,8 +82,28 @@ func connectCluster(ctx context.Context, endpoints string) *client.Client {
 	return connected
 }
 
+// resolvePrefix keeps the copy within the feed, since nothing would update the other keys.
+func (m *mirror) resolvePrefix(ctx context.Context) error {
+	feeds, err := m.source.ListFeeds(ctx)
+	if err != nil {
+		return err
+	}
+	index := slices.IndexFunc(feeds, func(feed client.FeedInfo) bool { return feed.Name == m.feedName })
+	if index < 0 {
+		return fmt.Errorf("the source has no feed %q", m.feedName)
+	} else if len(m.prefix) == 0 {
+		m.prefix = feeds[index].Prefix
+	} else if !bytes.HasPrefix(m.prefix, feeds[index].Prefix) {
+		return fmt.Errorf("-prefix is %q, expected a key that starts with the feed's prefix %q", m.prefix, feeds[index].Prefix)
+	}
+	return nil
+}
+
 // followFeed returns only after an error. It stores a cursor once all changes before it are in the target.
 func (m *mirror) followFeed(ctx context.Context) error {
+	if err := m.resolvePrefix(ctx); err != nil {
+		return err
+	}
 	cursor, err := os.ReadFile(m.cursorPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = m.storeCursor(nil)

@@ -8,4 +8,6 @@ Found by a model-run test on real processes.
 
 **Fix.** It then fetches the page itself.
 
-**Test.** `test_scans_of_several_pages_work_after_the_main_thread_and_at_exit`.
+The same executor broke forks. A child that continued a scan waited for ever for the missing thread, and workers that were forked during the hidden fetch could not use gRPC. A fork now waits up to 5 s for that fetch, and a child fetches its pages itself.
+
+**Tests.** `test_scans_of_several_pages_work_after_the_main_thread_and_at_exit`, `test_child_that_is_forked_during_a_scan_continues_it`.

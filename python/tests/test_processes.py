@@ -67,6 +67,21 @@ def test_scans_of_several_pages_work_after_the_main_thread_and_at_exit(endpoints
     assert run_program(endpoints, source) == ["6"] * 2
 
 
+def test_child_that_is_forked_during_a_scan_continues_it(endpoints):
+    source = """
+        import os
+        for index in range(6):
+            client.put(f"process/page/{index}", bytes(2**20))
+        rows = client.scan("process/page/")
+        next(rows)
+        if child_id := os.fork():
+            os.waitpid(child_id, 0)
+        print(len(list(rows)), flush=True)
+        os._exit(0)
+    """
+    assert run_program(endpoints, source) == ["5"] * 2
+
+
 def test_infinite_timeout_works(endpoints):
     source = """
         for timeout in (math.inf, sys.maxsize):

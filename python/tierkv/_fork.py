@@ -1,5 +1,6 @@
 """Stops gRPC before a fork. In a child that has inherited its running state, the library hangs or aborts."""
 
+import concurrent.futures
 import contextlib
 import os
 import threading
@@ -7,7 +8,7 @@ import time
 import weakref
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Protocol
+from typing import Any, Protocol
 
 from tierkv import errors
 
@@ -44,6 +45,7 @@ class _ForkGuard:
 
     def __init__(self) -> None:
         self.owners: weakref.WeakSet[ChannelOwner] = weakref.WeakSet()
+        self._prefetches: weakref.WeakSet[concurrent.futures.Future[Any]] = weakref.WeakSet()
         self.has_inherited_grpc = False
         self._lock = threading.RLock()
         self._call_count = self._started_count = 0
@@ -53,6 +55,11 @@ class _ForkGuard:
     def add_owner(self, owner: ChannelOwner) -> None:
         with self._lock:
             self.owners.add(owner)
+
+    def add_prefetch(self, prefetch: "concurrent.futures.Future[Any]") -> None:
+        """A fork waits for prefetch, since the program does not know of that call."""
+        with self._lock:
+            self._prefetches.add(prefetch)
 
     @contextlib.contextmanager
     def track_call(self) -> Iterator[None]:
@@ -74,6 +81,9 @@ class _ForkGuard:
 
     def prepare_fork(self) -> None:
         """Returns with the lock held."""
+        with self._lock:
+            prefetches = list(self._prefetches)
+        concurrent.futures.wait(prefetches, _SHUTDOWN_TIMEOUT_SECONDS)
         self._lock.acquire()
         if not self._may_be_running or self._call_count or self.has_inherited_grpc or time.monotonic() < self._next_shutdown_time:
             return
@@ -99,7 +109,7 @@ class _ForkGuard:
         self._lock.release()
 
     def resume_child(self) -> None:
-        self._lock = threading.RLock()
+        self._lock, self._prefetches = threading.RLock(), weakref.WeakSet()
         self.has_inherited_grpc |= self._may_be_running
 
 

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import contextlib
+import os
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -9,6 +11,7 @@ from datetime import datetime, timezone
 from typing import TYPE_CHECKING
 
 from tierkv import errors
+from tierkv._fork import fork_guard
 from tierkv._transport import Transport
 from tierkv._writes import encode_text
 from tierkv.v1 import tierkv_pb2 as pb
@@ -66,7 +69,7 @@ class Scanner:
         if limit is not None and limit < 1:
             raise errors.InvalidArgumentError(f"limit must be positive or None, not {limit}")
         request = pb.ScanRequest(prefix=encode_text(prefix), start=encode_text(start), end=encode_text(end), reverse=reverse, limit=limit)
-        page = self._fetch_page(request)
+        page, process_id = self._fetch_page(request), os.getpid()
         with ThreadPoolExecutor(max_workers=1) as executor:
             while page.resume_key and (limit is None or len(page.entries) < request.limit):
                 if limit is not None:
@@ -75,12 +78,14 @@ class Scanner:
                     request.end = page.resume_key
                 else:
                     request.start = page.resume_key
-                try:
-                    next_page = executor.submit(self._fetch_page, request)
-                except RuntimeError:  # An executor accepts no work once the main thread has ended.
-                    next_page = None
+                next_page = None
+                # A forked child lacks the executor's thread, and an executor accepts no work once the main thread has ended.
+                if os.getpid() == process_id:
+                    with contextlib.suppress(RuntimeError):
+                        next_page = executor.submit(self._fetch_page, request)
+                        fork_guard.add_prefetch(next_page)
                 yield page.entries[:]
-                page = next_page.result() if next_page else self._fetch_page(request)
+                page = next_page.result() if next_page and os.getpid() == process_id else self._fetch_page(request)
         yield page.entries[:]
 
 

@@ -16,7 +16,8 @@ import (
 const backlogTestDiskLimit = 8 * mebibyte
 
 // writeUntilRefusal runs prepare in a bucket outage, and returns the nodes that are full at the first refusal after it.
-func writeUntilRefusal(t *testing.T, prepare func(c *nodetest.Cluster)) (fullNodes []admin.NodeInfo) {
+// maxUnknownCount bounds the puts that may be in flight while a majority fills up.
+func writeUntilRefusal(t *testing.T, maxUnknownCount int, prepare func(c *nodetest.Cluster)) (fullNodes []admin.NodeInfo) {
 	t.Parallel()
 	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
 		for _, member := range c.Nodes {
@@ -29,7 +30,9 @@ func writeUntilRefusal(t *testing.T, prepare func(c *nodetest.Cluster)) (fullNod
 		prepare(c)
 		for index, status := 0, kv.StatusOK; status != kv.StatusDiskLimit; index++ {
 			request := kv.Request{Kind: kv.KindPut, Key: fmt.Append(nil, "key", index), Value: []byte(drawRandomValue(c, valueSize))}
-			if status = c.Router.Execute(request, c.GetDeadline()).Status; status != kv.StatusOK && status != kv.StatusDiskLimit {
+			if status = c.Router.Execute(request, c.GetDeadline()).Status; status == kv.StatusUnknown && maxUnknownCount > 0 {
+				maxUnknownCount--
+			} else if status != kv.StatusOK && status != kv.StatusDiskLimit {
 				t.Fatalf("put %d ended with status %q", index, status)
 			}
 		}
@@ -69,7 +72,9 @@ func TestWritesStopAtBacklogLimitOfStatus(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			for _, node := range writeUntilRefusal(t, prepare) {
+			// A node learns of a quota only when one of its writes fails.
+			maxUnknownCount := map[string]int{"quota": 1}[name]
+			for _, node := range writeUntilRefusal(t, maxUnknownCount, prepare) {
 				if load := node.Load; load.BacklogBytes < load.BacklogLimit || load.BacklogBytes > load.BacklogLimit+4*valueSize {
 					t.Errorf("node %d refuses writes at a backlog of %d bytes, expected its limit of %d", node.ID, load.BacklogBytes, load.BacklogLimit)
 				}
@@ -82,7 +87,7 @@ func TestWritesStopAtBacklogLimitOfStatus(t *testing.T) {
 func TestBacklogLimitFollowsFormulaOfManual(t *testing.T) {
 	const limit = backlogTestDiskLimit
 	const expectedBytes, maxOverheadBytes = limit*76/100 - limit/10 - limit/24 - limit/32, limit / 50
-	for _, node := range writeUntilRefusal(t, func(*nodetest.Cluster) {}) {
+	for _, node := range writeUntilRefusal(t, 0, func(*nodetest.Cluster) {}) {
 		if backlogBytes := node.Load.BacklogBytes; backlogBytes < expectedBytes-maxOverheadBytes || backlogBytes > expectedBytes {
 			t.Errorf("node %d refuses writes at a backlog of %d bytes, expected at most %d below %d", node.ID, backlogBytes, maxOverheadBytes, expectedBytes)
 		}
