@@ -85,8 +85,11 @@ func connectCluster(ctx context.Context, endpoints string) *client.Client {
 // resolvePrefix keeps the copy within the feed, since nothing would update the other keys.
 func (m *mirror) resolvePrefix(ctx context.Context) error {
 	feeds, err := m.source.ListFeeds(ctx)
-	if err != nil {
-		return err
+	if errors.Is(err, client.ErrPermissionDenied) && len(m.prefix) > 0 {
+		// Only an administrator of the cluster can list feeds.
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("find the feed's prefix, which -prefix can supply: %w", err)
 	}
 	index := slices.IndexFunc(feeds, func(feed client.FeedInfo) bool { return feed.Name == m.feedName })
 	if index < 0 {
