@@ -6,6 +6,6 @@
 
 **Fix.** The handshake's input has 5 s and the output 30 s. The second for the client's remaining input starts after the refusal.
 
-**Cost.** A refused client that sends no handshake keeps its descriptor for 5 s instead of 1 s.
+**Cost.** A refused client that sends no handshake keeps its descriptor for 5 s instead of 1 s. More refused handshakes complete: on two CPUs with 2,500 clients that reconnect at once, 1,900 to 2,400 commands succeeded in 10 s, against 2,400 to 2,700 with 1 s.
 
 **Test.** `TestRefusalFollowsASlowTLSHandshake`.
