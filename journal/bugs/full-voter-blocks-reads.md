@@ -19,6 +19,9 @@ No complete fix exists. The absent voter may have stored those writes, so they m
 - *Tried and removed:* a full voter reported a limit that bounds its leaders' uncommitted entries by an eighth of its ballast. It changed nothing. Once the node has noticed the full disk, it evicts, the other process takes that space, and the fallen limit gives about the same bound. What remains is writes that were admitted before, and the one write that each range always allows.
 - *Not built:* gets of keys that no inherited entry changes could be served before the commit, if the log's tail has no command. That adds a second rule to the read path for this one case, and scans and those keys would still wait.
 
+**A second model's check** agrees for the keys of the inherited writes: neither their old nor their new value is safe until a second copy exists. It found "no complete fix" too strong otherwise.
+With the bucket up, that copy could be an object, and other keys could be read before the commit. The first needs a new format and a start that can wait for the bucket, and the second changes the rule behind every linearizable read. Neither is a small change, so the bug stays.
+
 **Cost.** A full disk can have half as much ballast left for everything else.
 
 **Tests.** `TestFullVoterStoresInheritedWritesInItsBallast` and `TestRequiredSnapshotOverflowsWhenTableFilesAreRefused` in internal/server/node.

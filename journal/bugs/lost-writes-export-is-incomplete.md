@@ -17,3 +17,4 @@ A first version also listed the range's purges as its recent deletions. An indep
 **Cost.** A cycle with garbage asks every node, and so waits 2 s longer while one is down. A collector of 0.4 does not keep the objects.
 
 **Test.** `TestExportHasEvictedWritesAndOmitsDeletedKeys`, which also has a deletion that was not lost. The script `lost_writes_export_is_incomplete.py` cannot pass: it expects the evicted write while the bucket is down, and the newer value after loading every line.
+`TestKnownIssueLoadedExportUndoesLaterWrites` shows the second, and passes if the key is not written again.

@@ -23,4 +23,6 @@ So a job that awaits votes now reports progress every 5 s, but only once another
 
 **Why that stall has no safe fix.** Until the slow witness answers, the other nodes see the same in two runs: all share one bucket, or they use a copy and the witness alone has the original. Writes on full disks continue only if uploaded tables are evicted, and in the second run that loses them. Committing early and holding the evictions was the earlier fix, and stalled as long. A vote that finds the object already takes one request, and an earlier vote proves nothing about a later object, since an endpoint can change at any time. Only more free space, or a shorter veto, shortens the stall.
 
+**A second model's check** agrees. A shorter veto is no fix: it moves witnesses that answer within 30 s into `WitnessesUseCopyOfBucket`, which loses data. Refusing the waiting writes would fail those that now succeed late. Overflow objects free no space safely either, since they go to the bucket that is in doubt.
+
 **Tests.** `TestMoveAfterSlowVetoLosesNothing`, `TestWritesAtDiskLimitWaitOnlyForUploadWithVote`. `TestKnownIssueSlowWitnessStallsFullDisks` is expected to fail. The limit for the first upload after a witness fails is 32 s instead of 12 s.

@@ -40,4 +40,4 @@ A request with a timeout of 10 s was queued for a predicted 5 s and retried unti
 It is now queued for a predicted 2.5 s and retried until 5 s remain. Late refusals fell from about 9.5% to 3.7% at the same rate, and 40 of 40 schedules pass. A timeout of 30 s allows a queue of 22.5 s instead of 24.
 The former test paused idle nodes for 4 s and expected no election, which contradicts that failover.
 
-**Tests.** `TestOverloadIsRefusedWithoutElections`, `TestOnlyOverloadDelaysSuspicion`, `TestOverloadedNodesAreGivenNoLeaderships`, and `throttle_test.go` in internal/routing/router.
+**Tests.** `TestOverloadIsRefusedWithoutElections`, `TestOnlyOverloadDelaysSuspicion`, `TestOverloadedNodesAreGivenNoLeaderships`, and `throttle_test.go` in internal/routing/router. `TestKnownIssueOverloadDelaysFailover` shows the cost.

@@ -16,4 +16,6 @@ Found by a model-run check of the [detection of timeouts](redis-retry-overwrites
 
 The refused writes have no effect and get an error, whereas a late write silently overwrites a newer value.
 
+**A second model's check** agrees. The probe that works on a direct connection cannot be limited to those, since a node cannot tell whether its peer is a proxy. A RESP3 push or attribute would be a legal probe before the reply, but a proxy acknowledges it like any other byte.
+
 **Test.** `TestKnownIssueLateHalfCloseCountsAsTimeout` is expected to fail.

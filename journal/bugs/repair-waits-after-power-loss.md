@@ -18,3 +18,5 @@ A new election rule, by which A refuses a candidate that has not applied the joi
 It would also help only between the commits of the joint and the final configuration, which is one round trip. During the copy, which is nearly all of a repair, the voters are A, B and E, and the wait is the deliberate `MajorityWaitsAfterPowerLoss`. So no safe fix exists within the present evidence.
 
 **Test.** `TestKnownIssueRepairWaitsAfterPowerLoss` in internal/server/node.
+
+**A second model's check** agrees. A replica uses a configuration only once it has applied it, so E can lead the old one in step 2. The second execution needs one restored disk and one absent node, which the fault model allows together. Any rule that serves here also serves two of three after a power loss.

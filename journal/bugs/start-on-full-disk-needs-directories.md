@@ -19,6 +19,8 @@
 The start needs four new segments and two directories, and the only inodes that it could give up hold data or may not exist, such as spare segments and cache files.
 Appending to the segments of 0.2 instead would overwrite a torn tail in place and mix two formats in one file, which risks acknowledged writes to avoid a wait. So this stays open.
 
+A second model's check agrees, and adds that 0.1 reserved none either. Deleting cache files would help only where some exist, and another process that exhausts the inodes would take those too. The wait loses nothing, and ends by itself once inodes are free.
+
 **Cost.** Until space returns, a table file can have one name. A new directory, `BALLAST-DIRECTORIES`, and seven inodes.
 
 **Tests.** `TestStartWithoutDirectoryNeedsNoSpace` in internal/storage/engine, `TestOpenNeedsNoSpaceForDirectory` in internal/storage/blockcache, `TestCreateDirectoryTakesReservedDirectories` in internal/storage/ballast, and `TestRestartNeedsNoInodeForMissingDirectory` in internal/server/node.

@@ -14,4 +14,4 @@ Found by a model-run check of the bucket's faults.
 
 **Cost.** One HEAD after each such timeout. The first upload on a slow link takes a few attempts.
 
-**Tests.** `TestLargePutsSucceedOnSlowLink` and `TestOutageGivesPutsNoExtraTime` in internal/platform/objstore.
+**Tests.** `TestLargePutsSucceedOnSlowLink` and `TestOutageGivesPutsNoExtraTime` in internal/platform/objstore. `TestKnownIssueVerySlowLinkUploadsNothing` shows the limit.

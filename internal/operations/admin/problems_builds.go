@@ -24,6 +24,11 @@ func (s *Status) checkBuilds(problems *problemList) {
 			"An older cluster version runs on "+formatIDs("node", nodeIDs)+", which cannot replicate with the others.",
 			"Start the same release on all nodes. `tierkv version --nodes` shows them.")
 	}
+	if nodeIDs := s.selectNodes(func(node *NodeInfo) bool { return node.Load.DifferingReplicaCount > 0 }); len(nodeIDs) > 0 {
+		problems.addProblem("hot_copies_differ", SeverityWarning,
+			"Hot data from release 0.4 on "+formatIDs("node", nodeIDs)+" differs from the bucket. Reads skip it, but that release may have served it.",
+			"Run `tierkv verify`, and check the spans that it names against your source or a backup. Then run `tierkv range tier --evict`.")
+	}
 	var rangeIDs []keyspace.RangeID
 	var nodeIDs []keyspace.NodeID
 	for _, divergence := range s.Divergences {

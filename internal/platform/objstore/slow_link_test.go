@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 )
@@ -48,6 +49,25 @@ func TestLargePutsSucceedOnSlowLink(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownIssueVerySlowLinkUploadsNothing(t *testing.T) {
+	data := make([]byte, 64<<20)
+	testcheck.ExpectTriggeredFailure(t, "no attempt stores an object of 64 MiB", func(isVerySlow bool) (hasFailed bool) {
+		bytesPerSecond := int(2e6 / 8)
+		if isVerySlow {
+			bytesPerSecond /= 4
+		}
+		runSimulated(t, func(f clientFixture) {
+			client := objstore.NewClient(slowLinkStore{f.store, f, &bytesPerSecond}, f, nil, objstore.ClientOptions{})
+			hasFailed = true
+			for callIndex := 0; callIndex < 10 && hasFailed; callIndex++ {
+				deadline := f.Now().Add(time.Minute + client.GetExtraPutTime(int64(len(data))))
+				hasFailed = client.PutVerified(objstore.PriorityUpload, fmt.Sprint(callIndex), data, deadline) != nil
+			}
+		})
+		return hasFailed
+	})
 }
 
 func TestOutageGivesPutsNoExtraTime(t *testing.T) {

@@ -168,14 +168,15 @@ func (m *Manager) refreshBudget() {
 
 func (m *Manager) getHealth() peer.Health {
 	diskState, isFreeingSpace := m.disk.GetState(), m.disk.IsFreeingSpace()
-	if m.Checkpoints != nil && m.Checkpoints.IsErased() {
+	hasErasedCheckpoints := m.Checkpoints != nil && m.Checkpoints.IsErased()
+	if hasErasedCheckpoints {
 		// A write needs a majority without this node, and uploads begin, but its replicas can still be copied.
 		diskState, isFreeingSpace = max(diskState, diskbudget.AtLimit), false
 	}
 	return peer.Health{
 		IsDiskStalled: m.isDiskStalled.Load(), IsLeaving: m.isLeaving.Load(), IsBacklogged: m.isBacklogged() || m.disk.IsNearPassingPeak(),
 		Disk: diskState, DiskLimit: m.disk.GetLimit(), IsFreeingSpace: isFreeingSpace, LacksRangeSpace: m.budget.lacksRangeSpace.Load(),
-		Report: m.getReport(), QueueDelay: m.Admission.Delays.GetRange(),
+		Report: m.getReport(), QueueDelay: m.Admission.Delays.GetRange(), HasErasedCheckpoints: hasErasedCheckpoints,
 	}
 }
 

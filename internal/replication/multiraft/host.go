@@ -207,6 +207,7 @@ func (m *Manager) GetNodeLoad() nodeapi.NodeLoad {
 		IsCatchingUp:  m.isCatchingUp(), IsRolledBack: m.peers.GetRollbackError() != nil,
 		Degradation: health.Report.Verdict, UnreachablePeers: m.peers.ListUnreachablePeers(), OverloadedPeers: m.peers.ListOverloadedPeers(),
 		IsFreeingSpace:         health.IsFreeingSpace,
+		DifferingReplicaCount:  int(m.verification.differingCount.Load()),
 		PendingComparisonCount: int(m.verification.pendingCount.Load()),
 		HasErasedCheckpoints:   m.Checkpoints.IsErased(),
 	}

@@ -219,6 +219,10 @@ func (s *hostedReplica) IsFreeingSpace(nodeID keyspace.NodeID) bool {
 	return s.worker.manager.getNodeHealth(nodeID).IsFreeingSpace
 }
 
+func (s *hostedReplica) HasErasedCheckpoints(nodeID keyspace.NodeID) bool {
+	return s.worker.manager.getNodeHealth(nodeID).HasErasedCheckpoints
+}
+
 func (s *hostedReplica) ReportUpload() { s.worker.manager.disk.ReportUpload() }
 
 func (s *hostedReplica) IsConfirmed(voters []keyspace.NodeID) bool {

@@ -32,6 +32,8 @@ type hotVerification struct {
 	requestCount atomic.Int64
 	// replicaCount counts the unverified replicas, and pendingCount those of them whose comparison can still pass.
 	replicaCount, pendingCount atomic.Int64
+	// differingCount counts those whose comparison has found a difference.
+	differingCount atomic.Int64
 }
 
 // verificationAttempts is the history of one replica's comparisons.
@@ -69,7 +71,7 @@ func (m *Manager) runVerification() {
 // verifyDueReplicas reports whether any replica was unverified. It takes the leaders first, since only they serve reads.
 func (m *Manager) verifyDueReplicas(attempts map[*hostedReplica]*verificationAttempts) bool {
 	var leaders, followers []*hostedReplica
-	var count, pendingCount int64
+	var count, pendingCount, differingCount int64
 	var uncompared []keyspace.RangeID
 	m.visitReplicas(func(s *hostedReplica) {
 		hot := s.replica.GetHot()
@@ -83,6 +85,8 @@ func (m *Manager) verifyDueReplicas(attempts map[*hostedReplica]*verificationAtt
 			if uncompared = append(uncompared, s.rangeID); !attempts[s].isImpossible {
 				pendingCount++
 			}
+		} else {
+			differingCount++
 		}
 		// A backfill changes which tables the reads skip.
 		if !hasEvictedUnverified(hot) && (hot.NeedsBackfill || m.Scheduler.Now().Before(attempts[s].nextTime)) {
@@ -95,6 +99,7 @@ func (m *Manager) verifyDueReplicas(attempts map[*hostedReplica]*verificationAtt
 	})
 	m.verification.replicaCount.Store(count)
 	m.verification.pendingCount.Store(pendingCount)
+	m.verification.differingCount.Store(differingCount)
 	m.setUncomparedRanges(uncompared)
 	due := append(leaders, followers[:min(len(followers), 4*verificationConcurrency)]...)
 	_ = sched.RunParallel(m.Scheduler, len(due), verificationConcurrency, func(index int) error {

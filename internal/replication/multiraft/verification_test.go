@@ -86,6 +86,26 @@ func TestGapOfEarlierReleaseGivesNoWrongAnswer(t *testing.T) {
 	}
 }
 
+func TestStatusReportsDifferingHotCopiesUntilTheirEviction(t *testing.T) {
+	runCluster(t, nodetest.Options{LogLevel: slog.LevelError + 1}, func(c testCluster) {
+		isReported := func() bool {
+			return slices.ContainsFunc(c.GetStatus().ListProblems(), func(problem admin.Problem) bool { return problem.Code == "hot_copies_differ" })
+		}
+		upgraded, omitted := c.findFollower(), c.uploadGeneration(func() { c.PutValue("new", "c") })
+		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		c.upgradeNode(upgraded, omitted)
+		if c.requireUnverifiedCount(1); isReported() {
+			t.Error("status reports a difference before the comparison")
+		}
+		c.Bucket.SetFaults(objstore.Faults{})
+		c.WaitUntil("status reports the difference", isReported)
+		c.restartNode(upgraded)
+		c.WaitUntil("status reports it after a restart", isReported)
+		c.EvictAll()
+		c.WaitUntil("the report ends", func() bool { return !isReported() })
+	})
+}
+
 func TestHotCopiesOfEarlierReleaseServeAfterTheirComparison(t *testing.T) {
 	runCluster(t, nodetest.Options{}, func(c testCluster) {
 		c.putBulk("old", 20)

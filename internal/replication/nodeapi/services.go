@@ -172,6 +172,8 @@ type NodeLoad struct {
 	HasErasedCheckpoints bool `cbor:"31,keyasint,omitempty"`
 	// PendingComparisonCount counts the replicas whose hot tables of release 0.4 await their comparison with the bucket.
 	PendingComparisonCount int `cbor:"73,keyasint,omitempty"`
+	// DifferingReplicaCount counts the replicas for which that comparison has found a difference, until they evict those tables.
+	DifferingReplicaCount int `cbor:"74,keyasint,omitempty"`
 	// IsCatchingUp is set from a boot until the node holds the writes that it missed.
 	IsCatchingUp bool `cbor:"20,keyasint,omitempty"`
 	// Degradation is the node's verdict on itself.

@@ -46,6 +46,8 @@ type Health struct {
 	IsFreeingSpace bool `cbor:"21,keyasint,omitempty"`
 	// LacksRangeSpace is set while the checkpoint of another replica could take the node above its disk limit.
 	LacksRangeSpace bool `cbor:"23,keyasint,omitempty"`
+	// HasErasedCheckpoints is set if the node reports a Disk of at least AtLimit because its checkpoints are damaged.
+	HasErasedCheckpoints bool `cbor:"40,keyasint,omitempty"`
 	// IsBacklogged asks leaders to hold back the entries that can wait.
 	IsBacklogged bool                 `cbor:"4,keyasint,omitempty"`
 	Report       degradation.Report   `cbor:"22,keyasint,omitzero"`

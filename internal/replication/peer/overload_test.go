@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/platform/admission"
 )
 
@@ -31,4 +32,19 @@ func TestOnlyOverloadDelaysSuspicion(t *testing.T) {
 			cluster.requireTrue(!a.IsAlive(b.id), "%s: a later overload has ended the suspicion", name)
 		})
 	}
+}
+
+func TestKnownIssueOverloadDelaysFailover(t *testing.T) {
+	testcheck.ExpectTriggeredFailure(t, "a paused node is not suspected after 1 s", func(isOverloaded bool) (hasFailed bool) {
+		runThreeNodes(t, func(cluster *testCluster, observer, paused, _ *testNode) {
+			if isOverloaded {
+				paused.health.QueueDelay = admission.DelayRange{Low: time.Second, High: time.Second}
+			}
+			cluster.process.Sleep(time.Second)
+			paused.process.Pause()
+			cluster.process.Sleep(2 * DefaultSuspicionTimeout)
+			hasFailed = observer.IsAlive(paused.id)
+		})
+		return hasFailed
+	})
 }

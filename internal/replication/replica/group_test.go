@@ -272,6 +272,7 @@ func (hostAdapter) StartDigest(_ rangestate.DigestID, view View)   { view.Releas
 func (hostAdapter) StartMethod(call *kv.Call, _ *rangestate.State) { call.Response = kv.Response{} }
 func (a hostAdapter) GetTime() time.Time                           { return a.h.group.now }
 func (a hostAdapter) MayHaveStaleRecord() bool                     { return false }
+func (a hostAdapter) HasErasedCheckpoints(keyspace.NodeID) bool    { return false }
 func (a hostAdapter) HasQuorumWithoutWitness([]keyspace.Replica) bool {
 	return false
 }

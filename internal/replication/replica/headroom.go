@@ -19,6 +19,8 @@ const (
 	stalledAppendDelay = 2 * time.Second
 
 	diskLimitMessage = "uploads must free disk space first"
+	// erasedCheckpointsMessage replaces diskLimitMessage if no upload can end the refusal.
+	erasedCheckpointsMessage = "nodes with damaged checkpoints count as full, whatever their free space; see checkpoints_erased in `tierkv status`"
 )
 
 // refusedEntry is the last entry that a follower had no space for.
@@ -74,6 +76,12 @@ func (r *Replica) refuseAtDiskLimit() kv.Response {
 	}
 	if r.state.Descriptor.HasQuorum(expectsHeadroom) {
 		return kv.Response{Status: kv.StatusRetry, Message: diskLimitMessage}
+	}
+	isIntact := func(member keyspace.Replica) bool {
+		return r.host.IsAlive(member.NodeID) && !r.host.HasErasedCheckpoints(member.NodeID)
+	}
+	if !r.state.Descriptor.HasQuorum(isIntact) {
+		return kv.Response{Status: kv.StatusDiskLimit, Message: erasedCheckpointsMessage}
 	}
 	return kv.Response{Status: kv.StatusDiskLimit, Message: diskLimitMessage}
 }

@@ -53,6 +53,8 @@ type NodeHealth interface {
 	AreHealthy(members []keyspace.Replica) bool
 	// IsFreeingSpace reports whether a node, local or remote, can expect uploads to give it headroom.
 	IsFreeingSpace(nodeID keyspace.NodeID) bool
+	// HasErasedCheckpoints reports whether a node, local or remote, lacks headroom because its checkpoints are damaged.
+	HasErasedCheckpoints(nodeID keyspace.NodeID) bool
 	// ShouldTransferForSpace reports whether this node, which has no headroom, should pass leadership to one that has.
 	ShouldTransferForSpace(to keyspace.NodeID) bool
 	// CanLeadInReserve reports whether this node, which has no headroom, should admit the writes that a majority has headroom for.

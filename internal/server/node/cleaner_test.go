@@ -57,10 +57,14 @@ func removeTableAndLinks(disk vfs.FS, name string) error {
 
 func cleanFiles(c *nodetest.Cluster, prefix, suffix string, clean fileCleaner) {
 	for _, member := range c.Nodes {
-		for _, file := range member.Disk.ListFiles() {
-			if strings.HasPrefix(file.Name, prefix) && strings.HasSuffix(file.Name, suffix) {
-				c.RequireNoError(clean(member.Disk, file.Name))
-			}
+		cleanNodeFiles(c, member, prefix, suffix, clean)
+	}
+}
+
+func cleanNodeFiles(c *nodetest.Cluster, member *nodetest.Member, prefix, suffix string, clean fileCleaner) {
+	for _, file := range member.Disk.ListFiles() {
+		if strings.HasPrefix(file.Name, prefix) && strings.HasSuffix(file.Name, suffix) {
+			c.RequireNoError(clean(member.Disk, file.Name))
 		}
 	}
 }
@@ -312,6 +316,21 @@ func TestErasedCheckpointsRefuseWritesUntilRollingRestart(t *testing.T) {
 		}
 		c.PutValue("value", "other")
 		c.RequireIntact()
+	})
+}
+
+// The followers' heartbeats carry the cause to a leader whose own checkpoints are intact.
+func TestRefusalNamesErasedCheckpoints(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		c.PutValue("value", "key")
+		for _, follower := range listLeaderFirst(c)[1:] {
+			cleanNodeFiles(c, follower, "checkpoints/", ".log", truncateFile)
+		}
+		c.Sleep(5 * time.Second)
+		response := c.Router.Execute(kv.Request{Kind: kv.KindPut, Key: []byte("refused"), Value: []byte("value")}, c.GetDeadline())
+		if response.Status != kv.StatusDiskLimit || !strings.Contains(response.Message, "checkpoints_erased") {
+			t.Errorf("a put returned %v, expected StatusDiskLimit with checkpoints_erased", response.GetError())
+		}
 	})
 }
 

@@ -101,6 +101,38 @@ func TestReturningWitnessSavesLostWritesAndRejoinsRange(t *testing.T) {
 	}
 }
 
+func TestKnownIssueLoadedExportUndoesLaterWrites(t *testing.T) {
+	nodetest.RunKnownIssue(t, nodetest.Options{LogLevel: slog.LevelError + 1}, "the export replaces a later value", func(c *nodetest.Cluster, isRewritten bool) bool {
+		serveWithoutWitness(c, 5, 0, 10)
+		expected, witness := "current", c.Nodes[1]
+		if isRewritten {
+			expected = "rewritten"
+			c.PutValue(expected, "key")
+		}
+		c.StartNode(witness)
+		c.Bucket.SetFaults(objstore.Faults{})
+		c.WaitUntil("status reports the loss", func() bool { return findProblem(c, "writes_lost").Code != "" })
+		for line := range strings.Lines(readLostWrites(c, witness)) {
+			fields := decodeExportLine(c, line)
+			c.PutValue(fields["value_hex"], fields["key_hex"])
+		}
+		return readValue(c) != expected
+	})
+}
+
+// decodeExportLine returns the decoded hexadecimal fields of line.
+func decodeExportLine(c *nodetest.Cluster, line string) map[string]string {
+	var fields map[string]any
+	c.RequireNoError(json.Unmarshal([]byte(line), &fields))
+	decodedFields := map[string]string{}
+	for name, value := range fields {
+		text, _ := value.(string)
+		decoded, _ := hex.DecodeString(text)
+		decodedFields[name] = string(decoded)
+	}
+	return decodedFields
+}
+
 func TestSnapshotExposesLostWritesOfWitness(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
 		restored, witness := serveWithoutWitness(c, 5, 0, 10), c.Nodes[1]
@@ -171,14 +203,8 @@ func TestExportHasEvictedWritesAndOmitsDeletedKeys(t *testing.T) {
 
 		actual := map[string]string{}
 		for line := range strings.Lines(readLostWrites(c, witness)) {
-			var fields map[string]any
-			c.RequireNoError(json.Unmarshal([]byte(line), &fields))
-			decodeField := func(name string) string {
-				text, _ := fields[name].(string)
-				decoded, _ := hex.DecodeString(text)
-				return string(decoded)
-			}
-			actual[decodeField("key_hex")+decodeField("start_hex")] = decodeField("value_hex") + decodeField("end_hex")
+			fields := decodeExportLine(c, line)
+			actual[fields["key_hex"]+fields["start_hex"]] = fields["value_hex"] + fields["end_hex"]
 		}
 		expected := map[string]string{"deleted": "", "evicted": "lost", "rewritten": "hot", "erased/": "erased0"}
 		if !maps.Equal(actual, expected) {

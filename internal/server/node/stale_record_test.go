@@ -239,18 +239,24 @@ func TestFiveRebootedNodesServeInBucketOutage(t *testing.T) {
 }
 
 func TestRecordOfFormerMachineLosesNoWrite(t *testing.T) {
-	if runOnFormerMachine(t, false) {
+	if runOnFormerMachine(t, false, false) {
 		t.Fatal("a get missed an acknowledged put")
 	}
 }
 
 func TestUndetectedMoveLosesNoWrite(t *testing.T) {
-	if runOnFormerMachine(t, true) {
+	if runOnFormerMachine(t, true, false) {
 		t.Fatal("a get missed an acknowledged put")
 	}
 }
 
-func runOnFormerMachine(t *testing.T, keepsAddress bool) (isPutLost bool) {
+func TestKnownIssueConfirmedMoveLosesWriteToOldDirectory(t *testing.T) {
+	testcheck.ExpectTriggeredFailure(t, "a get misses an acknowledged put", func(isConfirmed bool) bool {
+		return runOnFormerMachine(t, false, isConfirmed)
+	})
+}
+
+func runOnFormerMachine(t *testing.T, keepsAddress, isConfirmedByOperator bool) (isPutLost bool) {
 	runWithSpareNode(t, func(c *staleRecordCluster) {
 		c.KillNode(c.restarted)
 		formerMachine, formerAddress := c.restarted.TakeSnapshot(), c.restarted.Address
@@ -266,7 +272,9 @@ func runOnFormerMachine(t *testing.T, keepsAddress bool) (isPutLost bool) {
 		c.RequireNoError(admin.MoveReplica(c.Router, keyspace.SystemRangeID, c.removed.GetNodeID(), c.absent.GetNodeID(), c.GetDeadline()))
 		c.Sleep(time.Second)
 		c.KillNode(c.absent)
-		c.StartNode(c.restarted)
+		if c.StartNode(c.restarted); isConfirmedByOperator {
+			c.RequireNoError(admin.ConfirmDisks(c.Router, []keyspace.NodeID{c.restarted.GetNodeID()}, false, c.GetDeadline()))
+		}
 		put := c.executeRequest(kv.KindPut, []byte("current"))
 		for _, member := range []*nodetest.Member{c.holder, c.removed, c.restarted} {
 			c.KillNode(member)
