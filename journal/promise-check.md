@@ -300,7 +300,7 @@ power loss of the whole cluster.
 |---|---|
 | Limits | With `replicas=1` the majority is one disk. A disk restored from a copy can go [undetected](../internal/replication/peer/README.md#undetected-rollbacks) in a few combinations of failures; start a node with an empty directory instead. |
 | Check | Keys that are written only once are all read back, so no later write can hide a loss. |
-| Tests | [Power loss on separate machines](../docs/testing.md#separate-machines), `TestClusterServesAfterFullCrash`, `TestDataSurvivesWipingEveryNodeInTurn`, `TestDamagedDiskServesNoStaleValue` |
+| Tests | [Power loss on separate machines](../test/README.md#separate-machines), `TestClusterServesAfterFullCrash`, `TestDataSurvivesWipingEveryNodeInTurn`, `TestDamagedDiskServesNoStaleValue` |
 
 ### P2: each key is linearizable
 

@@ -49,7 +49,7 @@ var definitions = []definition{
 		format: func(s *Settings) string { return s.GetPurgeAge().String() },
 	}, "Time within which deleted and overwritten values leave the bucket, unless a snapshot, feed or pin keeps them. A written range rewrites its cold data about that often."},
 	{"snapshot_rate", newSizeField(func(s *Settings) *int64 { return &s.SnapshotRate }, 64<<10),
-		"Bytes per second that a node may receive as snapshots, and may send as log entries or as snapshots to members that are behind. A busy node uses a quarter of it, or less in an overload."},
+		"Bytes per second that a node may receive as snapshots, and may send as log entries or as snapshots to members that are behind. A busy node uses down to a quarter of it."},
 	{"repair_delay", newDurationField(func(s *Settings) *time.Duration { return &s.RepairDelay }, time.Second),
 		"Time that a node must be down before its replicas are rebuilt on other nodes."},
 	{"zone_repair_delay", newDurationField(func(s *Settings) *time.Duration { return &s.ZoneRepairDelay }, time.Second),
