@@ -98,7 +98,7 @@ Model-run comparisons had listed the promises that 0.3 and 0.4 weakened, and the
 | An open import stops expiry | Fixed outside its prefix | `TestOpenImportLetsOtherKeysExpire` |
 | Unreadable snapshot records stall the list | Fixed | `TestUnreadableRecordsDoNotDelayTheList` |
 | Overflow objects queue on a slow bucket | Faster, and stated | `TestSmallSnapshotsOfManyRangesShareSlowBucket`. A full replica counts only once it has stored them. |
-| Slow links | Fixed for Raft snapshots; open for uploads | `TestInterruptedSnapshotKeepsItsCompleteTables`; `VerySlowLinkUploadsNothing`, a new row. [4 MiB below 4 Mbit/s](bugs/large-put-on-a-slow-link.md) was not run again. |
+| Slow links | Fixed for Raft snapshots; open for uploads | `TestInterruptedSnapshotKeepsItsCompleteTables`; `VerySlowLinkUploadsNothing`, a new row. In simulated time, [a put of 4 MiB](bugs/large-put-on-a-slow-link.md) succeeded at 1 to 4 Mbit/s after one or two resends, in 16 to 42 s. |
 | Six false 404s count as absence | Stated | [Request control](../internal/platform/objstore/README.md#request-control) |
 | Caches ignore a lowered cgroup limit | Fixed | `TestMemoryLimitFollowsCgroup`. An import's leader stayed within the default limit. |
 | A loop of `gc run` starves compactions | Stated | tiering.md now says so. The epochs replace a timer, which could delete a live object. |
@@ -119,8 +119,8 @@ These come from `git diff 8c686dcd -- README.md docs` and the changelog. Sentenc
 | A Go call retries until its context ends | An overload ends it sooner, without effect; so does the limit of range deletions | [Unknown outcomes](bugs/conditional-writes-bypass-throttle.md), [a useless wait](bugs/range-deletion-waits-at-its-limit.md) |
 | A `Writer` ends a write within 30 s | That restarts behind writes that succeed | [Slow links](bugs/slow-link-loses-outcomes.md) |
 | A gRPC call waits until its deadline, and pages are full | It ends up to 2 s earlier, and more pages are short | [Lost results](bugs/grpc-results-miss-their-caller.md), [divided atomic writes](bugs/grpc-page-joins-reads.md) |
-| A Redis client resends what got no reply; a stop takes 16 s | Only after an orderly end; up to 32 s | [Discarded replies](bugs/stop-resets-slow-reader.md) |
-| Connections depend only on `ulimit -n`, and a node uses all cores | Both depend on `--memory-limit`, as do waiting conditions and skipped puts | [One budget](memory-budget.md) |
+| A Redis client resends what got no reply; a stop answers for up to 11 s | Only after an orderly end; for up to 32 s | [Discarded replies](bugs/stop-resets-slow-reader.md) |
+| The node port's connections depend only on `ulimit -n`, and a node uses all cores | Both depend on `--memory-limit`, as do waiting conditions and skipped puts | [One budget](memory-budget.md) |
 | The last of two flags applies | Exit code 2 | [A dropped `--prefix`](bugs/repeated-flag-dropped.md) |
 | A wider scan of a snapshot or read of a feed is clipped | It is refused | [Incomplete answers](bugs/snapshot-read-clipped.md) |
 | A feed read waits, and a pipe passes any line | It fails after 30 s without progress, and at a refused line | [A silent wait](bugs/feed-read-waits-silently.md), [lost changes](bugs/feed-pipe-passes-refused-lines.md) |
@@ -132,7 +132,7 @@ These come from `git diff 8c686dcd -- README.md docs` and the changelog. Sentenc
 | Any release resumes an export | Only the same | [Deleted files](bugs/export-loses-files-to-late-delete.md) |
 | A backup without a snapshot succeeds | It is incomplete | [A state that never existed](bugs/backup-without-snapshot-exits-0.md) |
 | Expiry needs no bucket | Imported history can need a rewrite | [Rows that never expired](bugs/later-import-blocks-expiry.md) |
-| Eviction and moves read nothing | They read each table, and can wait | [Last copies](bugs/eviction-drops-last-copies.md), [and in a move](bugs/move-drops-last-copies.md) |
+| Eviction and moves read no table | They read each table, and can wait | [Last copies](bugs/eviction-drops-last-copies.md), [and in a move](bugs/move-drops-last-copies.md) |
 | A split needs space on a majority | On each running replica | [A follower above its limit](bugs/splits-exceed-limit-of-small-follower.md) |
 | A catch-up gets a quarter of `snapshot_rate` | Restored | None: the weaker sentence had outlived [a removed change](zone-return.md) |
 | All leaders return to a recovered node | As far as it has CPU time | [Relapses](bugs/starved-node-leads-all-or-nothing.md) |
