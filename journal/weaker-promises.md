@@ -76,7 +76,7 @@ Model-run comparisons had listed the promises that 0.3 and 0.4 weakened, and the
 | A copy with credentials takes over a stopped cluster | Stated | That is a move. `TestOnlyWinnerOfTakeoverAcknowledgesWrites` |
 | Eviction drops the copies of a damaged object | Fixed | `TestEvictionKeepsLastCopiesOfDamagedTable` |
 | An overwritten WAL goes unnoticed | Fixed for `verify` and a stop | `TestVerifyFindsAndReplacesOverwrittenLog`. The rest is stated. |
-| A witness names no learner, since it cannot apply its addition | **Lead** | Not reproduced. Every witness must stall its apply through a whole move and 1 s more, beside a rollback and an absent target. Treating the floor as unknown then could block a start after a power loss of all voters. |
+| A witness names no learner, since it cannot apply its addition | **Lead** | From reading; no run was built. Every witness must lack the addition 1 s after the request, beside a rollback and an absent target. A split cannot cause that, since a move awaits its settlement, and repairs of all witnesses are outside the model. A slow merge or replay might. An unknown floor then could block a start after a power loss of all voters. |
 | An import into a cluster of 0.3 needs an option | Stated | Its deletions were never recorded. |
 | A backup without a snapshot exits with 0 | Fixed | `TestBackupWithoutASnapshotSaysSo` |
 | `recover span` is not atomic | Stated | The runbook stops the writers first. |
