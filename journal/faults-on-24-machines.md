@@ -71,6 +71,6 @@ The rest failed at 80,000 to 155,000 a second for most of 45 s, while 1.1 to 1.8
 - Three of them led 2,500 to 3,100 ranges each, which are offered 50,000 to 61,000 puts/s, and served 3,000 to 11,000 at the worst. That shortfall of about 150,000 a second matches the failures.
 - The only other error of puts among the examples is "the leader is overloaded". The router gives it at once to a write whose turn it predicts after the deadline, here 60 s. Such a write has no effect.
 - **They were not relieved for 30 s, which is open.** Their peers were working off the outage's backlog, with queue delays of 100 to 400 ms, so none counted as a receiver. The degradation monitor ignores processors until 5 s after a catch-up.
-  Queue delay cannot tell a slow node from a backlogged one. Comparing the answers per leadership could; that was not built (`TestKnownIssueOverloadedPeersRelieveNoSlowNode`).
+  Queue delay cannot tell a slow node from a backlogged one. Comparing the answers per leadership could; that was [built later](bugs/overloaded-peers-relieve-no-slow-node.md), and has not run on separate machines.
 
 This is an inference from rates. The recordings keep only ten errors each, and a refusal by the memory budget has the same message. Nothing points to the window of bytes in transit, but no run separated it.

@@ -1,6 +1,7 @@
 package degradation
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -48,6 +49,8 @@ type Sample struct {
 	// RecentSyncLatency falls with each faster sync.
 	RecentSyncLatency time.Duration
 	Links             []Link
+	// IsOverloaded is set while the node lacks CPU time for its requests.
+	IsOverloaded bool
 	// IsCatchingUp is set from the start until the node holds the writes that it missed.
 	IsCatchingUp bool
 	// The rest are totals since the start. CPUTime is divided by the number of cores.
@@ -82,6 +85,7 @@ type monitor struct {
 	cpuStalls, diskStalls, networkStalls stallDetector
 	links                                map[keyspace.NodeID]*window
 	bucket                               bucketSensor
+	throughput                           throughputSensor
 	previous                             Sample
 	cpuShare, requestRate                float64
 	tracker                              tracker
@@ -241,13 +245,14 @@ func (m *monitor) updateVerdict() {
 	report := Report{
 		CPU: m.cpuStalls.raiseDelay(m.cpu.summarizeSamples()), Disk: m.diskStalls.raiseDelay(m.disk.summarizeSamples()),
 		Network:   m.networkStalls.raiseDelay(Delay{Typical: max(median.Typical, sporadic.Typical), High: max(median.High, sporadic.High)}),
-		isPausing: m.cpuStalls.summary.Typical > 0, isStarting: m.remainingStartTicks > 0,
+		isPausing: m.cpuStalls.summary.Typical > 0, isStarting: m.remainingStartTicks > 0, isOverloaded: m.previous.IsOverloaded,
 		CPUPercent: uint8(100 * m.cpuShare), RequestRate: uint32(m.requestRate),
 		BucketSilence: m.bucket.getSilence(), IsBucketResponsive: m.bucket.isResponsive(), Verdict: m.verdict,
 		SyncLatency: toMilliseconds(max(m.previous.SyncLatency, m.previous.RecentSyncLatency)),
 	}
 	previousCause := m.verdict.GetActiveCause()
-	finding, peerDelay := FindDegradation(report, m.peers), computePeerDelay(m.peers)
+	shortfall := m.throughput.advanceTick(&report, m.peers, m.GetLeaderShare)
+	finding, peerDelay := cmp.Or(FindDegradation(report, m.peers), shortfall), computePeerDelay(m.peers)
 	if m.verdict.State == StateHealthy && finding.isPartial() && m.tracker.acceptsFinding(finding, peerDelay) {
 		m.limit.halveLimit(finding, m.GetLeaderShare())
 	}

@@ -121,4 +121,6 @@ type Report struct {
 	isPausing bool
 	// isStarting is set while the node's own start can explain a delay. It is not sent either.
 	isStarting bool
+	// isOverloaded is Sample.IsOverloaded, and is not sent either.
+	isOverloaded bool
 }

@@ -167,3 +167,54 @@ func TestLeadersReturnDespiteSteadyDelay(t *testing.T) {
 		})
 	}
 }
+
+// startOverload pauses member repeatedly, and marks it as overloaded. The readers wait for each answer, so a longer pause lowers its request rate.
+func (f *fixture) startOverload(member *nodetest.Member, pause, runTime time.Duration) {
+	repeatFault(pauseNode, pause, runTime)(f, member)
+	f.Go(func() {
+		for ; ; f.Sleep(50 * time.Millisecond) {
+			member.GetAdmission().Delays.ObserveRefusal()
+		}
+	})
+}
+
+func TestOverloadedPeersRelieveOnlyASlowNode(t *testing.T) {
+	const peerPause, peerRunTime = 70 * time.Millisecond, 100 * time.Millisecond
+	for name, test := range map[string]struct {
+		pause, runTime time.Duration
+		isRelieved     bool
+	}{
+		"slow node":   {220 * time.Millisecond, 10 * time.Millisecond, true},
+		"equal nodes": {peerPause, peerRunTime, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(f *fixture) {
+				member := f.Nodes[2]
+				for index := range 2 * rangeCount {
+					key := getPrefix(index % rangeCount)
+					f.PutValue(key, key)
+					f.Go(func() {
+						for ; ; f.Sleep(20 * time.Millisecond) {
+							if response := f.GetKey(key); string(response.Value) != key {
+								t.Errorf("get of key %q returned %+v", key, response)
+								return
+							}
+						}
+					})
+				}
+				f.Sleep(2 * time.Second)
+				f.startOverload(f.Nodes[0], peerPause, peerRunTime)
+				f.startOverload(f.Nodes[1], peerPause, peerRunTime)
+				f.startOverload(member, test.pause, test.runTime)
+				f.Sleep(10 * time.Second)
+				count, terms := getLoad(member).LeaderCount, f.sumTerms()
+				if test.isRelieved != (count == 0) {
+					t.Errorf("the node leads %d ranges after 10 s, expected none: %t", count, test.isRelieved)
+				}
+				if f.Sleep(20 * time.Second); f.sumTerms() != terms {
+					t.Errorf("the sum of the terms rose from %d to %d in the next 20 s", terms, f.sumTerms())
+				}
+			})
+		})
+	}
+}

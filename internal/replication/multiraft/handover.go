@@ -110,6 +110,7 @@ func (m *Manager) ConnectMonitor(options degradation.Options) degradation.Option
 		sample := takeNodeSample()
 		links = m.peers.MeasureLinks(links[:0])
 		sample.Links, sample.QueueDelay = links, m.Admission.TakeMaxQueueDelay()
+		sample.IsOverloaded = m.Admission.Delays.GetRange().IsOverloaded()
 		sample.SyncLatency, sample.HasSynced = m.log.TakeMaxSyncLatency()
 		sample.RecentSyncLatency, sample.IsCatchingUp = m.log.GetRecentSyncLatency(), !m.isCaughtUp.Load()
 		return sample

@@ -32,6 +32,9 @@ const (
 	rateTicks = int(250 * time.Millisecond / tickInterval)
 	// minRateSampleCount such intervals precede a prediction from that rate, and form its mean.
 	minRateSampleCount = 8
+	// reliefTime lets a slow node transfer its leaderships, which a prediction from its rate does not foresee.
+	reliefTime  = 7500 * time.Millisecond
+	reliefTicks = int(reliefTime / tickInterval)
 )
 
 // throttle shrinks the window of one requestClass to what an overloaded node admits, so that the excess waits here and
@@ -48,6 +51,8 @@ type throttle struct {
 	meanAnswerCount          float64
 	// nextSearchTick is apart from the connection's, whose searches for expired operations would take every turn.
 	nextSearchTick int
+	// reliefEndTick and nextReliefTick are reliefTicks after the first and the last excess request of a series.
+	reliefEndTick, nextReliefTick int
 }
 
 func (t *throttle) isActive() bool { return t.windowWeight != 0 }
@@ -142,17 +147,32 @@ func (c *connection) tickThrottle(class requestClass, now time.Time) []*Operatio
 func (c *connection) takeExcess(class requestClass, now time.Time) []*Operation {
 	const searchInterval = time.Duration(rateTicks) * tickInterval
 	var serviceTime time.Duration
-	if t := &c.throttles[class]; t.sampleCount == minRateSampleCount && t.meanAnswerCount >= 1 {
+	t := &c.throttles[class]
+	if t.sampleCount == minRateSampleCount && t.meanAnswerCount >= 1 {
 		serviceTime = time.Duration(float64(searchInterval) / t.meanAnswerCount)
 	}
 	sendTime := now
 	return c.queued.takeSelected(nil, class, func(operation *Operation) bool {
-		if !c.throttles[class].isExempt(operation, c.tick) && !operation.canMeetDeadline(now, sendTime, serviceTime != 0) {
+		if !t.isExempt(operation, c.tick) && !operation.canMeetDeadline(now, sendTime, serviceTime != 0) &&
+			!t.postponeRefusal(operation.Deadline.Sub(now), c.tick) {
 			return true
 		}
 		sendTime = sendTime.Add(serviceTime)
 		return false
 	})
+}
+
+// postponeRefusal reports whether an excess request with this remaining timeout stays queued, as it does for reliefTime
+// at the start of an excess (journal/bugs/overloaded-peers-relieve-no-slow-node.md).
+func (t *throttle) postponeRefusal(timeout time.Duration, tick int) bool {
+	if timeout <= reliefTime+maxAnswerTime+maxPredictionMargin {
+		return false
+	}
+	if tick >= t.nextReliefTick {
+		t.reliefEndTick = tick + reliefTicks
+	}
+	t.nextReliefTick = tick + reliefTicks
+	return tick < t.reliefEndTick
 }
 
 // canMeetDeadline is strictest for the first sendTime that isPredicted, so that a noisy prediction causes few late refusals.

@@ -117,3 +117,33 @@ func TestThrottleReopensAlthoughSlowDiskKeepsLatencyHigh(t *testing.T) {
 		}
 	})
 }
+
+func TestBacklogWaitsForReliefOfSlowNode(t *testing.T) {
+	const putCount, timeout, serviceTime = 20_000, 30 * time.Second, 10 * time.Millisecond
+	for _, isRelieved := range []bool{true, false} {
+		runSimulated(t, func(f *simulatedFixture) {
+			f.requireStatus(newGet("k"), kv.StatusNotFound)
+			startTime, idleTime, results := f.Now(), f.Now(), putResults{}
+			f.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+				if delay := max(0, idleTime.Sub(f.Now())) + serviceTime; isRelieved && f.Now().Sub(startTime) >= 6*time.Second {
+					call.Complete(serve())
+				} else if delay > 500*time.Millisecond {
+					call.Complete(kv.OverloadedResponse)
+				} else {
+					idleTime = f.Now().Add(delay)
+					f.runAfter(delay, func() { call.Complete(serve()) })
+				}
+			})
+			f.startPuts(&results, "k", putCount, timeout)
+			f.Sleep(11 * time.Second)
+			if isRelieved && results.statusCounts[kv.StatusOK] != putCount {
+				t.Errorf("the results after the relief are %v, expected only successes", results.statusCounts)
+			} else if !isRelieved && results.statusCounts[kv.StatusRetry] < putCount/2 {
+				t.Errorf("the results without relief are %v, expected refusals of most puts", results.statusCounts)
+			}
+			if f.waitForResults(&results); results.statusCounts[kv.StatusUnknown] > 0 {
+				t.Errorf("the final results are %v, expected no unknown outcome", results.statusCounts)
+			}
+		})
+	}
+}

@@ -156,29 +156,37 @@ func TestKnownIssueCPULossInOverloadLosesOutcomes(t *testing.T) {
 	})
 }
 
-// Queue delays cannot tell a slow node from one that only has a backlog.
+// countLeadersOfSlowNode offers 2,000 puts/s, which is 2.5 times the peak if peerByteTime is 2*cpuTimePerByte.
+func countLeadersOfSlowNode(t *testing.T, peerByteTime time.Duration, seed uint64) (leaderCount int) {
+	nodetest.Run(t, nodetest.Options{Seed: seed, Settings: []string{"auto_split=false"}}, func(c *nodetest.Cluster) {
+		routers, slow := prepareLimitedCluster(c), c.Nodes[2]
+		c.LimitEachCPU(func(member *nodetest.Member) time.Duration {
+			if member == slow {
+				return 6 * cpuTimePerByte
+			}
+			return peerByteTime
+		})
+		c.GoAfter(19*time.Second, func() { leaderCount = slow.GetHost().GetNodeLoad().LeaderCount })
+		offerPuts(c, routers, 2000, 20*time.Second)
+	})
+	t.Logf("the slow node leads %d ranges with seed %d", leaderCount, seed)
+	return leaderCount
+}
+
+// The peers' work waits longer than a transfer may take. Elections relieve the node in about half of the schedules.
 func TestKnownIssueOverloadedPeersRelieveNoSlowNode(t *testing.T) {
 	testcheck.SkipUnlessLong(t)
 	t.Parallel()
-	testcheck.ExpectTriggeredFailure(t, "the slow node keeps its leaderships", func(arePeersOverloaded bool) (hasFailed bool) {
-		nodetest.Run(t, nodetest.Options{Settings: []string{"auto_split=false"}}, func(c *nodetest.Cluster) {
-			routers, slow, peerByteTime := prepareLimitedCluster(c), c.Nodes[2], cpuTimePerByte/4
-			if arePeersOverloaded {
-				peerByteTime = 2 * cpuTimePerByte
+	const seedCount, usualLeaderCount = 20, openLoopRangeCount / 3
+	testcheck.ExpectTriggeredFailure(t, "the slow node keeps its leaderships", func(arePeersOverloaded bool) bool {
+		if !arePeersOverloaded {
+			return countLeadersOfSlowNode(t, cpuTimePerByte/4, 0) >= usualLeaderCount
+		}
+		for seed := range uint64(seedCount) {
+			if countLeadersOfSlowNode(t, 2*cpuTimePerByte, seed) >= usualLeaderCount {
+				return true
 			}
-			c.LimitEachCPU(func(member *nodetest.Member) time.Duration {
-				if member == slow {
-					return 6 * cpuTimePerByte
-				}
-				return peerByteTime
-			})
-			c.GoAfter(19*time.Second, func() {
-				leaderCount := slow.GetHost().GetNodeLoad().LeaderCount
-				t.Logf("the slow node leads %d ranges", leaderCount)
-				hasFailed = leaderCount >= openLoopRangeCount/len(c.Nodes)
-			})
-			offerPuts(c, routers, 2000, 20*time.Second)
-		})
-		return hasFailed
+		}
+		return false
 	})
 }
