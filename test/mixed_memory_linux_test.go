@@ -26,7 +26,7 @@ import (
 )
 
 var (
-	mixedMemoryLimit = flag.Int("mixed-memory-limit", 256, "--memory-limit of TestKnownIssueMixedLoadExceedsMemoryLimit, in MiB; the load grows with it")
+	mixedMemoryLimit = flag.Int("mixed-memory-limit", 256, "--memory-limit of TestMixedLoadStaysWithinMemoryLimit, in MiB; the load grows with it")
 	mixedDuration    = flag.Duration("mixed-duration", 8*time.Second, "least duration of that test's load")
 	mixedKinds       = flag.String("mixed-kinds", "", "regular expression that selects that test's kinds of request")
 )
@@ -334,8 +334,7 @@ func (l *mixedLoad) runKinds(kinds []requestKind, minDuration time.Duration) {
 	runs.Wait()
 }
 
-// Not every run exceeds the limit, so a pass shows no fix. A wrong value, a kind without a success and 1.5 times the limit always fail.
-func TestKnownIssueMixedLoadExceedsMemoryLimit(t *testing.T) {
+func TestMixedLoadStaysWithinMemoryLimit(t *testing.T) {
 	skipUnlessLong(t)
 	l, selection := startMixedLoad(t, *mixedMemoryLimit), regexp.MustCompile(*mixedKinds)
 	var kinds []requestKind
@@ -345,9 +344,5 @@ func TestKnownIssueMixedLoadExceedsMemoryLimit(t *testing.T) {
 		}
 	}
 	l.runKinds(kinds, *mixedDuration)
-	memoryLimit := uint64(*mixedMemoryLimit) << 20
-	l.checkPeakMemory(memoryLimit*3/2, true)
-	if peakSize := l.readProcessStatus(l.node).VmHWM; peakSize > memoryLimit && !t.Failed() {
-		t.Skipf("expected failure: the leader's peak RSS is %d MiB", peakSize>>20)
-	}
+	l.checkPeakMemory(uint64(*mixedMemoryLimit)<<20, true)
 }

@@ -20,8 +20,11 @@ func fitBudgetToHeap(ctx context.Context, budget *memorybudget.Budget) {
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/metadata/other:bytes"},
 		{Name: "/memory/classes/metadata/mspan/inuse:bytes"}, {Name: "/memory/classes/other:bytes"},
 	}
+	cycles, timer := make(chan struct{}, 1), time.NewTimer(0)
+	defer timer.Stop()
+	signalCycles(ctx, cycles)
 	var fittedCycleCount, fittedLimit uint64
-	for fitTime := time.Now(); ctx.Err() == nil; time.Sleep(time.Until(sched.AlignTick(time.Now(), populateInterval))) {
+	for fitTime := time.Now(); ctx.Err() == nil; waitForCycle(cycles, timer) {
 		if budget.NeedsMeasurement() && time.Since(fitTime) > maxShortageDuration {
 			runtime.GC()
 		}
@@ -36,5 +39,25 @@ func fitBudgetToHeap(ctx context.Context, budget *memorybudget.Budget) {
 		}
 		budget.FitHeap(int64(softLimit), int64(liveSize))
 		fittedCycleCount, fittedLimit, fitTime = cycleCount, softLimit, time.Now()
+	}
+}
+
+// signalCycles sends to cycles after each collection cycle, until ctx ends. A small heap under load has several in each populateInterval.
+func signalCycles(ctx context.Context, cycles chan<- struct{}) {
+	select {
+	case cycles <- struct{}{}:
+	default:
+	}
+	if ctx.Err() == nil {
+		runtime.AddCleanup(new(*byte), func(struct{}) { signalCycles(ctx, cycles) }, struct{}{})
+	}
+}
+
+// waitForCycle also returns at the next multiple of populateInterval.
+func waitForCycle(cycles <-chan struct{}, timer *time.Timer) {
+	timer.Reset(time.Until(sched.AlignTick(time.Now(), populateInterval)))
+	select {
+	case <-cycles:
+	case <-timer.C:
 	}
 }

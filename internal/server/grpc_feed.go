@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
 	"github.com/curlew-grid/tierkv/internal/base/codec"
@@ -31,6 +33,8 @@ const (
 	// memoryPerFeedStream leaves room for the copies of each stream's current batch.
 	memoryPerFeedStream = 64 << 20
 	minFeedStreamLimit  = 8
+	// Above maxPooledFeedResponseSize, gRPC's pool would supply a buffer of any larger size.
+	maxPooledFeedResponseSize = 1 << 20
 )
 
 // findFeedRequest returns the method call that decides the rights and the audit record of message, or nil.
@@ -138,7 +142,10 @@ func (s *kvService) sendChanges(stream tierkvv1.KV_ReadFeedServer, consumer *fee
 		}
 		if err := authorizeFeedRead(ctx, consumer.GetSpan()); err != nil {
 			return convertError(err, codes.Unavailable)
-		} else if err := sendFeedResponse(stream, response); err != nil || isLast {
+		}
+		// A send that flow control blocks must keep only the encoded changes.
+		clear(changes)
+		if err := sendFeedResponse(stream, response); err != nil || isLast {
 			return err
 		}
 		changes, err = rpc.ReadFeedBatch(ctx, consumer, feedHeartbeatInterval)
@@ -158,12 +165,25 @@ func (s *kvService) sendChanges(stream tierkvv1.KV_ReadFeedServer, consumer *fee
 // sendFeedResponse gives a large cursor a message of its own, after the changes that it has passed.
 func sendFeedResponse(stream tierkvv1.KV_ReadFeedServer, response *tierkvv1.ReadFeedResponse) error {
 	if len(response.Cursor) > maxAttachedCursorSize && len(response.Changes) > 0 {
-		if err := stream.Send(&tierkvv1.ReadFeedResponse{Changes: response.Changes}); err != nil {
+		first := &tierkvv1.ReadFeedResponse{Changes: response.Changes}
+		response.Changes = nil
+		if err := sendAndReset(stream, first); err != nil {
 			return err
 		}
-		response.Changes = nil
 	}
-	return stream.Send(response)
+	return sendAndReset(stream, response)
+}
+
+// sendAndReset frees the changes of a large response before it waits for flow control.
+func sendAndReset(stream tierkvv1.KV_ReadFeedServer, response *tierkvv1.ReadFeedResponse) error {
+	if proto.Size(response) <= maxPooledFeedResponseSize {
+		return stream.Send(response)
+	}
+	encoded, err := proto.Marshal(response)
+	if response.Reset(); err != nil {
+		return err
+	}
+	return stream.SendMsg(encodedResponse{mem.BufferSlice{mem.SliceBuffer(encoded)}})
 }
 
 func newChangeMessages(changes []feedmeta.Change) []*tierkvv1.Change {

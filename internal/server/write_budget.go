@@ -95,7 +95,13 @@ func (b *writeBudget) canAdmit(call *writeCall, size int64) bool {
 			precedingSize += other.size
 		}
 	}
-	return precedingSize+size <= capacity || size >= 2*precedingSize && (size <= maxSingleWriteSize || b.memory.CanOverdraw())
+	if precedingSize+size <= capacity {
+		return true
+	} else if size < 2*precedingSize || size > maxSingleWriteSize && !b.memory.CanOverdraw() {
+		return false
+	}
+	call.mayExceedCapacity = call.mayExceedCapacity || b.memory.TryAdmitLarge(kv.MaxValueSize)
+	return call.mayExceedCapacity
 }
 
 // promoteCall gives a complete message precedence, since no further frame can refuse it.
@@ -121,11 +127,13 @@ type writeAccount struct {
 type writeCall struct {
 	size        int64
 	isInReserve bool
-	element     *list.Element // of writeBudget.calls, or nil while size is zero
-	refused     chan struct{}
-	account     *writeAccount
-	streamID    uint32
-	ctx         context.Context //nolint:containedctx // A refusal comes from the connection's reader.
+	// mayExceedCapacity is set once the node's budget has admitted the call as a large request.
+	mayExceedCapacity bool
+	element           *list.Element // of writeBudget.calls, or nil while size is zero
+	refused           chan struct{}
+	account           *writeAccount
+	streamID          uint32
+	ctx               context.Context //nolint:containedctx // A refusal comes from the connection's reader.
 	// A message above maxSize, unless that is zero, is invalid. isOversized is then set before refused is closed.
 	maxSize     int64
 	isOversized bool

@@ -15,6 +15,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/snapshotmeta"
 	"github.com/curlew-grid/tierkv/internal/platform/admission"
+	"github.com/curlew-grid/tierkv/internal/platform/memorybudget"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
@@ -31,7 +32,9 @@ const (
 	// memoryPerRead limits the reads in progress, each of which can hold a few copies of the largest log entry.
 	memoryPerRead                          = 32 << 20
 	minReadConcurrency, maxReadConcurrency = 4, 64
-	permitTimeout                          = time.Second
+	// A page exists as a log entry, as changes, in the encoder's buffer and as a response.
+	pageCopyCount, maxUncountedPageSize = 4, 1 << 20
+	permitTimeout                       = time.Second
 	// viewChunkLength bounds the views that a poll acquires at once, and so the time for which it stops a worker.
 	viewChunkLength = 256
 )
@@ -46,8 +49,12 @@ type readServer struct {
 	// Reads that wait for the bucket have permits of their own, so they do not delay the consumers that have caught up.
 	// A read of a key group waits for those of its pieces.
 	hotPermits, coldPermits, groupPermits *sched.Semaphore
-	sentBytes, gaps                       prometheus.Counter
-	isOwner                               func() bool
+	// pageMemory counts each read as one of expectedPageSize bytes, if that is above maxUncountedPageSize. Its response is
+	// reserved only once it is encoded.
+	pageMemory       *memorybudget.Pool
+	expectedPageSize atomic.Int64
+	sentBytes, gaps  prometheus.Counter
+	isOwner          func() bool
 	// hasCurrentFeeds is set once the node has read the system state after isOwner returned true.
 	hasCurrentFeeds atomic.Bool
 }
@@ -58,6 +65,7 @@ func startReadServer(services *nodeapi.Services, options Options) {
 		Services: services, replicas: options.Replicas, reader: changelog.NewReader(services), isOwner: options.IsOwner,
 		hotPermits: sched.NewSemaphore(services.Scheduler, concurrency), coldPermits: sched.NewSemaphore(services.Scheduler, concurrency),
 		groupPermits: sched.NewSemaphore(services.Scheduler, concurrency),
+		pageMemory:   options.MemoryBudget.NewPool(services.Scheduler, pageCopyCount, concurrency*2*kv.MaxValueSize),
 		sentBytes:    factory.NewCounter(prometheus.CounterOpts{Name: "tierkv_feed_sent_bytes_total", Help: "Bytes of changes that the node sent to consumers."}),
 		gaps:         factory.NewCounter(prometheus.CounterOpts{Name: "tierkv_feed_gaps_total", Help: "Reads of a feed that the node answered with a gap."}),
 	}
@@ -129,7 +137,20 @@ func (s *readServer) runWithPermit(permits *sched.Semaphore, run func() error) e
 		return errOverloaded
 	}
 	defer permits.Release(1)
+	if size := s.expectedPageSize.Load(); size > maxUncountedPageSize && permits == s.hotPermits {
+		if !s.pageMemory.Acquire(size, s.Scheduler.Now().Add(permitTimeout)) {
+			return errOverloaded
+		}
+		defer s.pageMemory.Release(size)
+	}
 	return run()
+}
+
+// recordResponse lets expectedPageSize follow the largest of the recent pages.
+func (s *readServer) recordResponse(response *feedapi.ReadResponse) {
+	size, expectedSize := int64(len(response.Changes)), s.expectedPageSize.Load()
+	s.sentBytes.Add(float64(size))
+	s.expectedPageSize.Store(max(min(size, kv.MaxValueSize), expectedSize-expectedSize/8))
 }
 
 func (s *readServer) serveReadRange(target nodeapi.RangeTarget, request feedapi.ReadRequest) (response feedapi.ReadResponse, _ error) {
@@ -185,7 +206,7 @@ func (s *readServer) serveReadRange(target nodeapi.RangeTarget, request feedapi.
 		s.gaps.Inc()
 		return feedapi.ReadResponse{Gap: gap.Reason}, nil
 	}
-	s.sentBytes.Add(float64(len(response.Changes)))
+	s.recordResponse(&response)
 	return response, err
 }
 
@@ -221,7 +242,7 @@ func (s *readServer) serveReadNode(request feedapi.ReadRequest) (response feedap
 		}
 		return nil
 	})
-	s.sentBytes.Add(float64(len(response.Changes)))
+	s.recordResponse(&response)
 	return response, err
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/platform/memorybudget"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/routing/feedapi"
@@ -27,6 +28,8 @@ type Options struct {
 	Replicas    Replicas
 	Clock       *quorumclock.Clock
 	MemoryLimit int64
+	// MemoryBudget may be nil.
+	MemoryBudget *memorybudget.Budget
 	// RenewOwnership fails unless this history owns the cluster's objects (I14).
 	RenewOwnership func(deadline time.Time) error
 	// IsOwner is false from a node's start until the cluster has checked whether it runs on old copies of all disks.

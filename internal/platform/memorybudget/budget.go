@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 	"weak"
 )
 
@@ -24,8 +25,6 @@ const (
 	// Above the target, caches and buffers shrink by a quarter for each measurement, down to minBufferPercent of their size.
 	// They grow by as many percent as the live heap is below spareHeapPercent of the target.
 	minBufferPercent, spareHeapPercent = 25, 90
-	// maxUnboundedSize is the memory of the largest request that an empty account can take whatever the heap's size.
-	maxUnboundedSize = 1 << 20
 )
 
 // Budget is the memory for the requests of one node. It is thread-safe. A nil Budget has no limit.
@@ -35,6 +34,7 @@ type Budget struct {
 	// isReduced is set while the heap limits the capacity, and hasShortage once a request has then not fitted.
 	isReduced, hasShortage atomic.Bool
 	isAboveTarget          atomic.Bool
+	largeRequests          largeRequestLimiter
 	// bufferPercent is the part of their size that caches and buffers may have.
 	bufferPercent atomic.Int64
 	// limitPercent is the part of initialLimit that the current soft limit is.
@@ -63,6 +63,7 @@ func (b *Budget) FitHeap(softLimit, liveSize int64) {
 	b.capacity.Store(min(max(capacity, softLimit/100*minCapacityPercent), maxCapacity))
 	b.maxCapacity.Store(maxCapacity)
 	b.spareSize.Store(min(capacity, maxCapacity))
+	b.largeRequests.fitHeap(softLimit, targetSize, liveSize, b.usedSize.Load())
 	b.isReduced.Store(capacity < maxCapacity)
 	b.hasShortage.Store(false)
 	b.isAboveTarget.Store(liveSize > targetSize)
@@ -134,6 +135,8 @@ type Account struct {
 	// copyCount converts the sizes of the account to those of the budget.
 	copyCount, guaranteedSize int64
 	usedSize                  atomic.Int64
+	// largeRequestTime is when TryAdmitLarge last returned true. It requires the mutex of the largeRequestLimiter.
+	largeRequestTime time.Time
 }
 
 // NewAccount returns an account whose bytes each take copyCount bytes of memory. It may hold guaranteedSize even if the budget is exhausted.
@@ -159,7 +162,7 @@ func (a *Account) CanAddAfter(pendingSize, size int64) bool {
 }
 
 func (a *Account) canAddTo(usedSize, size int64) bool {
-	if usedSize+size <= a.guaranteedSize || usedSize+size <= a.GetLimit() || usedSize == 0 && a.budget.allowsSingleRequest(size*a.copyCount) {
+	if usedSize+size <= a.guaranteedSize || usedSize+size <= a.GetLimit() || usedSize == 0 && a.allowsSingleRequest(size) {
 		return true
 	}
 	a.RecordShortage()
@@ -169,13 +172,6 @@ func (a *Account) canAddTo(usedSize, size int64) bool {
 // CanOverdraw reports whether the other accounts leave half of the memory for requests free. One request may then exceed GetLimit.
 func (a *Account) CanOverdraw() bool {
 	return a == nil || a.budget.usedSize.Load()-a.usedSize.Load()*a.copyCount < a.budget.spareSize.Load()/2
-}
-
-// allowsSingleRequest reports whether an empty account may exceed its limit. A node has about 20 accounts that could each
-// take a value of the largest size, so their sum is bounded while the heap is too large.
-func (b *Budget) allowsSingleRequest(size int64) bool {
-	usedSize := b.usedSize.Load()
-	return size <= maxUnboundedSize || !b.IsAboveTarget() || usedSize+min(size, usedSize) <= b.maxCapacity.Load()
 }
 
 // RecordShortage follows a refusal that GetLimit may have caused.

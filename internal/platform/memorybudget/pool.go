@@ -13,8 +13,8 @@ import (
 const (
 	// guaranteeDivisor gives the part of a pool that does not depend on the budget.
 	guaranteeDivisor = 16
-	// pollInterval is how often a pool's first waiter checks the budget. Any account's release can make room.
-	pollInterval = 2 * time.Millisecond
+	// PollInterval is how often a pool's first waiter checks the budget. Any account's release can make room.
+	PollInterval = 2 * time.Millisecond
 )
 
 // NewPoolAccount returns the account of a pool that has its own limit of capacity bytes.
@@ -86,7 +86,7 @@ func (p *Pool) waitForBudget(size int64, deadline time.Time) bool {
 		if !deadline.IsZero() && !p.scheduler.Now().Before(deadline) {
 			return false
 		}
-		p.scheduler.Sleep(pollInterval)
+		p.scheduler.Sleep(PollInterval)
 	}
 	return true
 }
@@ -136,7 +136,7 @@ func (p *contextPool) Acquire(ctx context.Context, size int64) (err error) {
 	if err = p.turn.Acquire(ctx, 1); err == nil {
 		defer p.turn.Release(1)
 		for err == nil && !p.account.TryAdd(size) {
-			p.scheduler.Sleep(pollInterval)
+			p.scheduler.Sleep(PollInterval)
 			err = ctx.Err()
 		}
 	}

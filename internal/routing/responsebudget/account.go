@@ -97,6 +97,9 @@ func (a *Account) tryAcquire(class class, size int64) bool {
 	return true
 }
 
+// IsHeapAboveTarget is memorybudget.Budget.IsAboveTarget for the node's budget.
+func (a *Account) IsHeapAboveTarget() bool { return a.budget.nodeBudget.IsAboveTarget() }
+
 // HasWaiters reports whether a read waits for memory that the connection may hold.
 func (a *Account) HasWaiters() bool {
 	a.budget.mutex.Lock()

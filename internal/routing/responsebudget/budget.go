@@ -112,6 +112,37 @@ func (b *Budget) acquireShared(semaphore sharedSemaphore, count int64, deadline 
 	return isAcquired
 }
 
+// admitOverdraft reports whether the heap has room for the values of a largest batch, which exist only once.
+func (b *Budget) admitOverdraft(class class) bool {
+	return class == classSmall || b.overdraftAccount.TryAdmitLarge(kv.MaxBatchSize/responseCopyCount)
+}
+
+func (b *Budget) tryAcquireOverdraft(class class) bool {
+	if !b.overdrafts[class].TryAcquire(1) {
+		return false
+	}
+	isAdmitted := b.admitOverdraft(class)
+	if !isAdmitted {
+		b.overdrafts[class].Release(1)
+	}
+	return isAdmitted
+}
+
+// acquireOverdraft reports false if deadline passes first. A zero deadline never passes.
+func (b *Budget) acquireOverdraft(class class, deadline time.Time) bool {
+	if !b.acquireShared(b.overdrafts[class], 1, deadline) {
+		return false
+	}
+	for !b.admitOverdraft(class) {
+		if !deadline.IsZero() && !b.scheduler.Now().Before(deadline) {
+			b.overdrafts[class].Release(1)
+			return false
+		}
+		b.scheduler.Sleep(memorybudget.PollInterval)
+	}
+	return true
+}
+
 func (b *Budget) addWaiters(waiterCount *int, count int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

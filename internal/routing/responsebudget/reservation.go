@@ -125,7 +125,7 @@ func (r *Reservation) tryAddSize(class class, size int64, mayUseOverdraft bool) 
 	case missingSize <= 0 || h.hasOverdraft || r.holdings[classLarge].hasOverdraft:
 	case r.account.tryAcquire(class, missingSize):
 		h.heldSize += missingSize
-	case mayUseOverdraft && h.heldSize > 0 && r.account.budget.overdrafts[class].TryAcquire(1):
+	case mayUseOverdraft && h.heldSize > 0 && r.account.budget.tryAcquireOverdraft(class):
 		h.hasOverdraft = true
 	default:
 		return false
@@ -173,7 +173,7 @@ func (r *Reservation) extendHolding(class class, deadline time.Time) bool {
 
 func (r *Reservation) acquireOverdraft(class class, deadline time.Time) bool {
 	h, b := &r.holdings[class], r.account.budget
-	h.hasOverdraft = h.hasOverdraft || b.acquireShared(b.overdrafts[class], 1, deadline)
+	h.hasOverdraft = h.hasOverdraft || b.acquireOverdraft(class, deadline)
 	return h.hasOverdraft
 }
 

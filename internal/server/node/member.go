@@ -221,7 +221,8 @@ func (n *Node) startServices(m *member) error {
 	explain.Start(services, rangeReader)
 	namedsnapshot.Start(services, namedsnapshot.Options{Replicas: m.Manager, Clock: clock, Ranges: rangeReader, RenewOwnership: m.guard.RenewToken})
 	observeState := changefeed.Start(services, changefeed.Options{
-		Replicas: m.Manager, Clock: clock, MemoryLimit: m.MemoryLimit, RenewOwnership: m.guard.RenewToken, IsOwner: m.guard.IsOwner,
+		Replicas: m.Manager, Clock: clock, MemoryLimit: m.MemoryLimit, MemoryBudget: m.MemoryBudget,
+		RenewOwnership: m.guard.RenewToken, IsOwner: m.guard.IsOwner,
 	})
 	m.observeState.Store(&observeState)
 	observeState(m.GetSystemState())

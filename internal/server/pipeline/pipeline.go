@@ -23,6 +23,9 @@ import (
 // maxPooledStepCount keeps the steps of a very long command out of the pool.
 const maxPooledStepCount = 8192
 
+// maxSpareStepCount replaces maxPooledStepCount while the heap is above its target.
+const maxSpareStepCount = 8
+
 // Options configures a Pipeline. Router, Account, Windows, BucketWindow, MaxValuesSize and Deliver are required.
 type Options struct {
 	Router  *router.Router
@@ -168,16 +171,25 @@ type Pipeline struct {
 
 var (
 	hashSeed  = maphash.MakeSeed()
-	pipelines = sync.Pool{New: func() any { return &Pipeline{lastSteps: map[uint64]*Step{}, wakeup: make(chan struct{}, 1)} }}
+	pipelines sync.Pool
 )
 
 // New returns an empty Pipeline.
 func New(options Options) *Pipeline {
-	p := pipelines.Get().(*Pipeline)
+	p, _ := pipelines.Get().(*Pipeline)
+	if p == nil || p.hasExcessSteps(options.Account) {
+		p = &Pipeline{lastSteps: map[uint64]*Step{}, wakeup: make(chan struct{}, 1)}
+	}
 	p.options, p.addedReadCount, p.unsizedReads = options, 0, nil
 	p.atomicSize, p.hasWrites = 0, false
 	clear(p.atomicKeys)
 	return p
+}
+
+// hasExcessSteps reports whether p must not be reused. No budget counts the spare steps of a pooled pipeline, and each
+// of 1,000 waiting connections could hold thousands.
+func (p *Pipeline) hasExcessSteps(account *responsebudget.Account) bool {
+	return cap(p.steps) > maxSpareStepCount && account.IsHeapAboveTarget()
 }
 
 // GetStepCount returns the number of steps of all commands.
@@ -252,7 +264,7 @@ func isSameGet(x, y *Step) bool {
 
 // Close invalidates the pipeline and its steps. The values of the responses stay valid.
 func (p *Pipeline) Close() {
-	if len(p.steps) > maxPooledStepCount {
+	if len(p.steps) > maxPooledStepCount || p.hasExcessSteps(p.options.Account) {
 		return
 	}
 	for _, s := range p.steps {

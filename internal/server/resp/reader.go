@@ -18,7 +18,7 @@ const (
 	// A connection reads into readBufferSize bytes, and into pipelineBufferSize while that fills, so that one read yields a whole window of small commands.
 	readBufferSize     = 16 << 10
 	pipelineBufferSize = 128 << 10
-	// A compact connection has only idleBufferSize until a read fills that.
+	// A compact connection has only idleBufferSize until a read fills that, and again after pipelineBufferTimeout without input.
 	idleBufferSize = 1 << 10
 	// pipelineBufferTimeout is how long a connection without input keeps the larger buffer.
 	pipelineBufferTimeout = time.Second
@@ -80,7 +80,7 @@ func (r *commandReader) readMore() error {
 	if err := r.prepareBuffer(); err != nil {
 		return err
 	}
-	mayBecomeIdle := len(r.buffer) == 0 && r.hasPipelineBuffer
+	mayBecomeIdle := len(r.buffer) == 0 && (r.hasPipelineBuffer || r.isCompact && cap(r.buffer) > idleBufferSize)
 	if mayBecomeIdle {
 		r.limiter.setReadTimeout(pipelineBufferTimeout)
 	} else if len(r.buffer) == 0 {
@@ -124,7 +124,7 @@ func (r *commandReader) prepareBuffer() error {
 	}
 	baseSize := r.getBaseSize()
 	switch {
-	case r.isCompact && !r.hasPipelineBuffer && inputSize < idleBufferSize && size <= idleBufferSize:
+	case r.isCompact && !r.hasPipelineBuffer && inputSize < idleBufferSize && (size <= idleBufferSize || inputSize == 0):
 		size = idleBufferSize
 	case len(r.unparsed) == size && size >= baseSize:
 		// A declared length alone allocates nothing. Growing in one step, a connection seldom waits for memory while it holds some.

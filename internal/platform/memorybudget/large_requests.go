@@ -1,0 +1,66 @@
+package memorybudget
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxUnboundedSize is the memory of the largest request that an empty account can take whatever the heap's size.
+	maxUnboundedSize = 1 << 20
+	// The ceiling of the live heap lies ceilingPercent of the way from the target to the soft limit. The rest is for the
+	// copies that admitted requests have yet to make, and for garbage.
+	ceilingPercent = 40
+	// The interval between the large requests above the ceiling grows between these as the heap nears the soft limit.
+	minLargeRequestInterval, maxLargeRequestInterval = 200 * time.Millisecond, 2 * time.Second
+	// It is doubled for an account that has had one within priorityInterval, so that those that poll do not exclude those that refuse.
+	priorityInterval = 3 * time.Second
+)
+
+// largeRequestLimiter bounds the requests that exceed the limits of their accounts. A node has about 20 accounts that
+// could each take a value of the largest size.
+type largeRequestLimiter struct {
+	// capacity is the Budget's used size at which the heap would reach the ceiling.
+	capacity, interval atomic.Int64
+
+	mutex         sync.Mutex
+	admissionTime time.Time
+}
+
+// fitHeap takes the usedSize of the Budget at the measurement.
+func (l *largeRequestLimiter) fitHeap(softLimit, targetSize, liveSize, usedSize int64) {
+	ceiling := targetSize + (softLimit-targetSize)/100*ceilingPercent
+	l.capacity.Store(ceiling - liveSize + usedSize)
+	excessPercent := min(max(liveSize-ceiling, 0)*100/(softLimit-ceiling), 100)
+	l.interval.Store(int64(minLargeRequestInterval) + int64(maxLargeRequestInterval-minLargeRequestInterval)/100*excessPercent)
+}
+
+// allowsSingleRequest reports whether an empty account may exceed its limit.
+func (a *Account) allowsSingleRequest(size int64) bool {
+	b, memorySize := a.budget, size*a.copyCount
+	usedSize := b.usedSize.Load()
+	return memorySize <= maxUnboundedSize ||
+		(!b.IsAboveTarget() || usedSize+min(memorySize, usedSize) <= b.maxCapacity.Load()) && a.TryAdmitLarge(size)
+}
+
+// TryAdmitLarge reports whether a request of size bytes may begin although it exceeds GetLimit. The caller adds them.
+// Those above the heap's ceiling are paced instead of refused, since other memory may keep the heap there.
+func (a *Account) TryAdmitLarge(size int64) bool {
+	if a == nil {
+		return true
+	}
+	limiter := &a.budget.largeRequests
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	now, interval := time.Now(), time.Duration(limiter.interval.Load())
+	if now.Sub(a.largeRequestTime) < priorityInterval {
+		interval *= 2
+	}
+	if a.budget.usedSize.Load()+size*a.copyCount > limiter.capacity.Load() && now.Sub(limiter.admissionTime) < interval {
+		a.RecordShortage()
+		return false
+	}
+	limiter.admissionTime, a.largeRequestTime = now, now
+	return true
+}
