@@ -79,6 +79,10 @@ func (c *grpcConnection) recordPayload(streamID uint32, payload []byte) {
 
 func (c *grpcConnection) Close() error {
 	defer c.account.Close()
+	defer c.inputs.Range(func(_, input any) bool {
+		input.(*streamInput).cancelWait()
+		return true
+	})
 	return c.Conn.Close()
 }
 

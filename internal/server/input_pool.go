@@ -1,10 +1,14 @@
 package server
 
 import (
+	"context"
 	"maps"
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/platform/memorybudget"
@@ -30,12 +34,30 @@ const (
 	overflowCheckCount = 10
 )
 
+// inputQueue separates the waiters of a pool. The queues take turns, since each slow sender keeps the pool until it is
+// recognized, and is not recognized after it has connected again.
+type inputQueue uint8
+
+const (
+	// queueFast is for a stream whose last message above maxSmallMessageSize has arrived quickly.
+	queueFast inputQueue = iota
+	// The other streams have a queue for each power of two of the message's size, up to that of kv.MaxValueSize.
+	queueFirstSize
+	inputQueueCount = queueFirstSize + 6
+)
+
+func selectSizeQueue(size int64) inputQueue {
+	return min(queueFirstSize+inputQueue(bits.Len64(uint64(size/(2*maxSmallMessageSize)))), inputQueueCount-1)
+}
+
 // inputPool bounds the messages of routers' streams from the arrival of their length until they are decoded. That depends
 // on no range or bucket, so a connection can wait for it. The session then admits or refuses each request.
 type inputPool struct {
-	memory   *memorybudget.Pool
+	memory   memorybudget.Semaphore
 	capacity int64
 	timeout  time.Duration
+	// The holder of each turn waits for memory.
+	turns [inputQueueCount]*semaphore.Weighted
 
 	mutex sync.Mutex
 	// heldSizes has the bytes of each stream.
@@ -48,27 +70,41 @@ type inputPool struct {
 type inputPools struct{ small, large, slow *inputPool }
 
 func newInputPools(budget *memorybudget.Budget, scheduler sched.Scheduler, memoryLimit int64) inputPools {
-	newPool := func(divisor, copyCount int64, timeout time.Duration) *inputPool {
+	newPool := func(divisor, copyCount, guaranteedSize int64, timeout time.Duration) *inputPool {
 		capacity := max(memoryLimit/divisor, kv.MaxValueSize) + 2*maxSmallMessageSize
-		memory := budget.NewPool(scheduler, copyCount, capacity)
-		return &inputPool{memory: memory, capacity: capacity, timeout: timeout, heldSizes: map[*streamInput]int64{}}
-	}
-	pools := inputPools{
-		small: newPool(inputPoolDivisor, inputCopyCount, transferTimeout), large: newPool(inputPoolDivisor, inputCopyCount, transferTimeout),
-		// A slow message is only frames for nearly all of its time.
-		slow: newPool(slowInputPoolDivisor, 1, slowInputTimeout),
+		memory := budget.NewGuaranteedSemaphore(scheduler, copyCount, capacity, guaranteedSize)
+		pool := &inputPool{memory: memory, capacity: capacity, timeout: timeout, heldSizes: map[*streamInput]int64{}}
+		for queue := range pool.turns {
+			pool.turns[queue] = semaphore.NewWeighted(1)
+		}
+		return pool
 	}
 	// Even a refusal needs the message.
-	pools.large.memory.Guarantee(kv.MaxValueSize + maxSmallMessageSize)
-	pools.slow.memory.Guarantee(kv.MaxValueSize + maxSmallMessageSize)
-	return pools
+	const guaranteedSize = kv.MaxValueSize + maxSmallMessageSize
+	return inputPools{
+		small: newPool(inputPoolDivisor, inputCopyCount, 0, transferTimeout),
+		large: newPool(inputPoolDivisor, inputCopyCount, guaranteedSize, transferTimeout),
+		// A slow message is only frames for nearly all of its time.
+		slow: newPool(slowInputPoolDivisor, 1, guaranteedSize, slowInputTimeout),
+	}
 }
 
-// acquireMemory blocks until size bytes are free, or reports false after the pool's timeout.
-func (p *inputPool) acquireMemory(input *streamInput, size int64) bool {
-	isAcquired := p.memory.TryAcquire(size)
+// waitForMemory reports false after the pool's timeout, or once ctx has ended.
+func (p *inputPool) waitForMemory(ctx context.Context, size int64, queue inputQueue) bool {
+	ctx, cancel := context.WithTimeout(ctx, p.timeout)
+	defer cancel()
+	if p.turns[queue].Acquire(ctx, 1) != nil {
+		return false
+	}
+	defer p.turns[queue].Release(1)
+	return p.memory.Acquire(ctx, size) == nil
+}
+
+// acquireMemory blocks until size bytes are free, or reports false as waitForMemory does.
+func (p *inputPool) acquireMemory(input *streamInput, size int64, queue inputQueue) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	isAcquired := p.waiterCount == 0 && p.memory.TryAcquire(size)
 	if !isAcquired {
 		if p.waiterCount++; !p.isMonitoring {
 			p.isMonitoring = true
@@ -76,7 +112,7 @@ func (p *inputPool) acquireMemory(input *streamInput, size int64) bool {
 		}
 		p.mutex.Unlock()
 		input.connection.isWaitingForMemory.Store(true)
-		isAcquired = p.memory.Acquire(size, time.Now().Add(p.timeout))
+		isAcquired = p.waitForMemory(input.waitContext, size, queue)
 		input.connection.isWaitingForMemory.Store(false)
 		p.mutex.Lock()
 		p.waiterCount--

@@ -28,6 +28,9 @@ type heldMessage struct {
 type streamInput struct {
 	connection *grpcConnection
 	pools      inputPools
+	// waitContext ends with the stream or the connection. gRPC notices the latter only once its reader has stopped waiting.
+	waitContext context.Context //nolint:containedctx // The connection's reader has none.
+	cancelWait  context.CancelFunc
 	// progress grows by the received bytes, and by minFastProgress for each decoded message.
 	progress atomic.Int64
 	// prefix is used only by the connection's reader.
@@ -42,7 +45,8 @@ type streamInput struct {
 	startTime                  time.Time
 	// needsSlowPool is set from leaveFastPool until the reader has moved that message. isSlow sends further large ones there.
 	needsSlowPool, isSlow bool
-	isClosed              bool
+	// isFast selects queueFast.
+	isFast, isClosed bool
 }
 
 // recordPayload takes the stream's next bytes, and blocks until there is memory for each message that they belong to.
@@ -56,8 +60,9 @@ func (s *streamInput) recordPayload(payload []byte) {
 		}
 		skippedSize := min(s.remainingSize, int64(len(payload)))
 		s.remainingSize, payload = s.remainingSize-skippedSize, payload[skippedSize:]
-		if s.isSlow && s.remainingSize == 0 && s.currentSize > maxSmallMessageSize && skippedSize > 0 {
-			s.isSlow = time.Since(s.startTime) > time.Duration(s.currentSize)*slowCheckCount*inputCheckInterval/minFastProgress
+		if s.remainingSize == 0 && s.currentSize > maxSmallMessageSize && skippedSize > 0 {
+			s.isFast = time.Since(s.startTime) <= time.Duration(s.currentSize)*slowCheckCount*inputCheckInterval/minFastProgress
+			s.isSlow = s.isSlow && !s.isFast
 		}
 		copiedSize := min(messagePrefixSize-len(s.prefix), len(payload))
 		if s.prefix, payload = append(s.prefix, payload[:copiedSize]...), payload[copiedSize:]; len(s.prefix) == messagePrefixSize {
@@ -88,11 +93,16 @@ func (s *streamInput) beginMessage(payloadSize int64) {
 // acquireMessage requires the mutex, which it releases during a wait. After false, the stream is closed.
 func (s *streamInput) acquireMessage(pool *inputPool, size int64) (_ heldMessage, isAcquired bool) {
 	size = min(size, pool.capacity)
+	queue := queueFast
+	if pool == s.pools.large && !s.isFast {
+		queue = selectSizeQueue(size)
+	}
 	s.mutex.Unlock()
-	isAcquired = pool.acquireMemory(s, size)
+	isAcquired = pool.acquireMemory(s, size, queue)
 	if s.mutex.Lock(); !isAcquired {
-		s.isClosed = true
-		s.connection.Abort()
+		if s.isClosed = true; s.waitContext.Err() == nil {
+			s.connection.Abort()
+		}
 	} else if s.isClosed {
 		pool.releaseMemory(s, size)
 	}
@@ -158,6 +168,7 @@ type streamInputKey struct{}
 // openStreamInput runs in a tap. The stream's messages count until ctx ends.
 func (c *grpcConnection) openStreamInput(ctx context.Context, pools inputPools) context.Context {
 	input, streamID := &streamInput{connection: c, pools: pools}, c.frames.openedStreamID
+	input.waitContext, input.cancelWait = context.WithCancel(ctx)
 	c.inputs.Store(streamID, input)
 	context.AfterFunc(ctx, func() {
 		c.inputs.Delete(streamID)

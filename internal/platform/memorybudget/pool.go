@@ -40,13 +40,6 @@ func (b *Budget) NewPool(scheduler sched.Scheduler, copyCount, capacity int64) *
 	}
 }
 
-// Guarantee makes size bytes independent of the budget. It must precede the pool's use.
-func (p *Pool) Guarantee(size int64) {
-	if p.account != nil {
-		p.account.guaranteedSize = max(p.account.guaranteedSize, size)
-	}
-}
-
 func (p *Pool) tryAddToBudget(size int64) bool {
 	return p.waiterCount.Load() == 0 && p.account.TryAdd(size)
 }
@@ -113,8 +106,14 @@ type contextPool struct {
 
 // NewSemaphore is NewPool for callers that have a context instead of a deadline.
 func (b *Budget) NewSemaphore(scheduler sched.Scheduler, copyCount, capacity int64) Semaphore {
+	return b.NewGuaranteedSemaphore(scheduler, copyCount, capacity, 0)
+}
+
+// NewGuaranteedSemaphore is NewSemaphore with at least guaranteedSize bytes that do not depend on the budget.
+func (b *Budget) NewGuaranteedSemaphore(scheduler sched.Scheduler, copyCount, capacity, guaranteedSize int64) Semaphore {
 	return &contextPool{
-		scheduler: scheduler, available: semaphore.NewWeighted(capacity), turn: semaphore.NewWeighted(1), account: b.NewPoolAccount(copyCount, capacity),
+		scheduler: scheduler, available: semaphore.NewWeighted(capacity), turn: semaphore.NewWeighted(1),
+		account: b.NewAccount(copyCount, max(capacity/guaranteeDivisor, guaranteedSize)),
 	}
 }
 
