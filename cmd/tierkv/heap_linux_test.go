@@ -2,14 +2,19 @@ package main
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"runtime"
 	"runtime/debug"
+	"strings"
 	"testing"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/curlew-grid/tierkv/internal/platform/parallelism"
 )
 
 func measureResidentBytes(t *testing.T, region heapRegion) int {
@@ -21,14 +26,64 @@ func measureResidentBytes(t *testing.T, region heapRegion) int {
 	return bytes.Count(pages, []byte{1}) * os.Getpagesize()
 }
 
+// runInChild repeats the test in a new process with that GOMAXPROCS. In that process, it returns false.
+func runInChild(t *testing.T, processorCount string) bool {
+	if os.Getenv("HEAP_TEST_CHILD") != "" {
+		return false
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), "HEAP_TEST_CHILD=1", "GOMAXPROCS="+processorCount)
+	if output, err := child.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, output)
+	}
+	return true
+}
+
+func TestMemoryLimitBoundsTheCores(t *testing.T) {
+	if runInChild(t, "") {
+		return
+	}
+	runtime.GOMAXPROCS(32)
+	if startHeapManager(t.Context(), 256<<20); parallelism.GetCoreCount() != 8 {
+		t.Errorf("the process uses %d cores, expected 8", parallelism.GetCoreCount())
+	}
+}
+
+// isAdvisedHuge reports whether the mapping at the start of region has MADV_HUGEPAGE.
+func isAdvisedHuge(t *testing.T, region heapRegion) bool {
+	mappings, err := os.ReadFile("/proc/self/smaps")
+	_, mapping, _ := strings.Cut(string(mappings), fmt.Sprintf("\n%08x-", region.address))
+	flags := regexp.MustCompile("VmFlags:.*").FindString(mapping)
+	if err != nil || !strings.Contains(flags, " hg") && !strings.Contains(flags, " nh") {
+		t.Skipf("the kernel has no huge pages: the flags are %q, and the error is %v", flags, err)
+	}
+	return strings.Contains(flags, " hg")
+}
+
+func TestPopulationAndHugePagesEndAtTheResidentLimit(t *testing.T) {
+	const softLimit, stepBytes = 64 << 20, 2 << 20
+	memory, err := unix.Mmap(-1, 0, softLimit+2*stepBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = unix.Munmap(memory) }()
+	region := heapRegion{uintptr(unsafe.Pointer(&memory[stepBytes])) &^ (stepBytes - 1), softLimit}
+	var populatedBytes int64
+	for _, step := range []struct {
+		spareBytes, populatedBytes int64
+		isHuge                     bool
+	}{{8 << 20, 8 << 20, true}, {-1 << 20, 8 << 20, true}, {-2 << 20, 8 << 20, false}, {4 << 20, 12 << 20, true}} {
+		populatedBytes = populateHeap(region, heapSizes{}, populatedBytes, softLimit, step.spareBytes)
+		isHuge, residentBytes := isAdvisedHuge(t, region), int64(measureResidentBytes(t, region))
+		if populatedBytes != step.populatedBytes || residentBytes > step.populatedBytes || isHuge != step.isHuge {
+			t.Errorf("%+v populated %d bytes, with %d resident and isHuge %t", step, populatedBytes, residentBytes, isHuge)
+		}
+	}
+}
+
 func TestPopulatedGapsBetweenLiveObjectsAreReturned(t *testing.T) {
 	// As in a node, the region must be at the start of the heap, which takes a new process.
-	if os.Getenv("HEAP_TEST_CHILD") == "" {
-		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-		child.Env = append(os.Environ(), "HEAP_TEST_CHILD=1", "GOMAXPROCS=4")
-		if output, err := child.CombinedOutput(); err != nil {
-			t.Errorf("%v: %s", err, output)
-		}
+	if runInChild(t, "4") {
 		return
 	}
 	const regionBytes, objectBytes = 128 << 20, 8 << 10

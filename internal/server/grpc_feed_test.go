@@ -20,6 +20,21 @@ func (s *recordingFeedStream) Send(response *tierkvv1.ReadFeedResponse) error {
 	return nil
 }
 
+func (s *recordingFeedStream) SendMsg(message any) error {
+	response := new(tierkvv1.ReadFeedResponse)
+	s.responses = append(s.responses, response)
+	return proto.Unmarshal(message.(encodedResponse).parts.Materialize(), response)
+}
+
+func TestLargeFeedResponseKeepsOnlyItsEncoding(t *testing.T) {
+	var stream recordingFeedStream
+	response := &tierkvv1.ReadFeedResponse{Changes: []*tierkvv1.Change{{Key: []byte("k"), Value: make([]byte, 4<<20)}}, Cursor: "c"}
+	expected := proto.Clone(response)
+	if err := sendFeedResponse(&stream, response); err != nil || !proto.Equal(stream.responses[0], expected) || response.Changes != nil {
+		t.Errorf("the error is %v, and the response keeps %d changes; expected an equal message and none", err, len(response.Changes))
+	}
+}
+
 func TestLargeCursorFollowsItsChangesInAnotherMessage(t *testing.T) {
 	var stream recordingFeedStream
 	response := &tierkvv1.ReadFeedResponse{Changes: []*tierkvv1.Change{{Value: make([]byte, 4<<20)}}, Cursor: strings.Repeat("c", 3<<20)}

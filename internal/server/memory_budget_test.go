@@ -287,6 +287,51 @@ func TestMessagesOnSlowLinksWaitOnlyForEachOther(t *testing.T) {
 	})
 }
 
+// gRPC ends a stream only after its reader has returned, so these streams keep their contexts while they wait.
+func TestClosedConnectionEndsItsWaitForTheSlowPool(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
+		pools := newInputPools(nil, sched.NewReal(), 128<<20)
+		pools.slow.memory.TryAcquire(pools.slow.capacity)
+		t.Cleanup(func() { time.Sleep(time.Second) })
+		partial := append(binary.BigEndian.AppendUint32([]byte{0}, kv.MaxValueSize), make([]byte, kv.MaxValueSize/2)...)
+		ctx, endStream := context.WithCancel(t.Context())
+		connection := openTestInput(t, pools).connection
+		slow := connection.openStreamInput(ctx, pools).Value(streamInputKey{}).(*streamInput)
+		go func() {
+			defer endStream()
+			slow.recordPayload(partial)
+			time.Sleep(4 * inputCheckInterval)
+			slow.recordPayload([]byte{0})
+		}()
+		synctest.Wait()
+		startTime := time.Now()
+		if openTestInput(t, pools).recordPayload(partial); time.Since(startTime) > time.Second {
+			t.Errorf("a message waited %s for the memory of a closed connection", time.Since(startTime))
+		}
+	})
+}
+
+func TestShorterMessagesAndFastStreamsOvertakeUnknownSenders(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
+		pools := newInputPools(nil, sched.NewReal(), 128<<20)
+		t.Cleanup(func() { time.Sleep(time.Second) })
+		encodePrefix := func(size uint32) []byte { return binary.BigEndian.AppendUint32([]byte{0}, size) }
+		fast := openTestInput(t, pools)
+		fast.recordPayload(append(encodePrefix(1<<20), make([]byte, 1<<20)...))
+		fast.releaseMessages(1)
+		for range 100 {
+			go openTestInput(t, pools).recordPayload(encodePrefix(kv.MaxValueSize))
+		}
+		synctest.Wait()
+		for input, size := range map[*streamInput]uint32{openTestInput(t, pools): 500_000, fast: kv.MaxValueSize} {
+			startTime := time.Now()
+			if input.recordPayload(encodePrefix(size)); time.Since(startTime) > time.Second {
+				t.Errorf("a message of %d bytes waited %s", size, time.Since(startTime))
+			}
+		}
+	})
+}
+
 func TestOversizedMessageOfAnyMethodIsRefusedWhileItArrives(t *testing.T) {
 	connection, name := startHoldingNode(t, 100<<20).dialGRPC(t), strings.Repeat("n", 9<<20)
 	service := tierkvv1.NewKVClient(connection)

@@ -16,6 +16,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
+	"github.com/curlew-grid/tierkv/internal/platform/memorybudget"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
@@ -44,6 +45,8 @@ type Options struct {
 	Tuning    node.Tuning
 	// MemoryLimit is node.Config.MemoryLimit.
 	MemoryLimit int64
+	// MemoryBudget, if set, is shared by all nodes.
+	MemoryBudget *memorybudget.Budget
 	// Settings holds NAME=VALUE assignments.
 	Settings []string
 	// ClusterVersion replaces version.Cluster as the initial active version.
@@ -170,7 +173,7 @@ func (c *Cluster) StartNode(member *Member) {
 			MemoryLimit: c.options.MemoryLimit,
 		},
 		node.Environment{Scheduler: process, FS: member.Disk, VolatileFS: member.volatile, Network: network{c, member}, Dialer: network{c, member}, ObjectStore: store, Logger: logger,
-			OpenBucket: c.newBucketOpener(process), NewWriteAuthorizer: auth.NewWriteAuthorizer[*node.Node]})
+			OpenBucket: c.newBucketOpener(process), NewWriteAuthorizer: auth.NewWriteAuthorizer[*node.Node], MemoryBudget: c.options.MemoryBudget})
 	if member.StopError = err; err != nil && member.IsStopAllowed {
 		process.Kill()
 		return

@@ -135,6 +135,7 @@ type Account struct {
 	// copyCount converts the sizes of the account to those of the budget.
 	copyCount, guaranteedSize int64
 	usedSize                  atomic.Int64
+	isOverdraft               bool
 	// largeRequestTime is when TryAdmitLarge last returned true. It requires the mutex of the largeRequestLimiter.
 	largeRequestTime time.Time
 }
@@ -201,6 +202,8 @@ func (a *Account) TryAdd(size int64) bool {
 func (a *Account) Add(size int64) {
 	if a != nil && size != 0 {
 		a.usedSize.Add(size)
-		a.budget.usedSize.Add(size * a.copyCount)
+		if a.budget.usedSize.Add(size * a.copyCount); a.isOverdraft {
+			a.budget.largeRequests.overdraftSize.Add(size * a.copyCount)
+		}
 	}
 }

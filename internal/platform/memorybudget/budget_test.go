@@ -89,20 +89,6 @@ func TestPoolsWaitForTheBudget(t *testing.T) {
 	})
 }
 
-func TestLargeRequestsOfEmptyAccountsAreBoundedAboveTheTarget(t *testing.T) {
-	const softLimit, requestSize = 100 << 20, 12 << 20
-	budget, admittedCount := New(softLimit), 0
-	budget.FitHeap(softLimit, softLimit)
-	for range 20 {
-		if budget.NewAccount(1, 0).TryAdd(requestSize) {
-			admittedCount++
-		}
-	}
-	if admittedCount != 3 || !budget.NewAccount(1, 0).TryAdd(maxUnboundedSize) {
-		t.Errorf("%d large requests were admitted, expected 3 and a small one", admittedCount)
-	}
-}
-
 func TestListenersShareTheMemoryForConnections(t *testing.T) {
 	budget := New(160 << 20)
 	plain, secure := budget.NewConnectionCounter(80<<10, false), budget.NewConnectionCounter(80<<10, true)

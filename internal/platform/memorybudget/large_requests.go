@@ -11,7 +11,7 @@ const (
 	maxUnboundedSize = 1 << 20
 	// The ceiling of the live heap lies ceilingPercent of the way from the target to the soft limit. The rest is for the
 	// copies that admitted requests have yet to make, and for garbage.
-	ceilingPercent = 40
+	ceilingPercent = 25
 	// The interval between the large requests above the ceiling grows between these as the heap nears the soft limit.
 	minLargeRequestInterval, maxLargeRequestInterval = 200 * time.Millisecond, 2 * time.Second
 	// It is doubled for an account that has had one within priorityInterval, so that those that poll do not exclude those that refuse.
@@ -23,6 +23,8 @@ const (
 type largeRequestLimiter struct {
 	// capacity is the Budget's used size at which the heap would reach the ceiling.
 	capacity, interval atomic.Int64
+	// overdraftSize is the memory of the accounts from NewOverdraftAccount.
+	overdraftSize atomic.Int64
 
 	mutex         sync.Mutex
 	admissionTime time.Time
@@ -36,10 +38,25 @@ func (l *largeRequestLimiter) fitHeap(softLimit, targetSize, liveSize, usedSize 
 	l.interval.Store(int64(minLargeRequestInterval) + int64(maxLargeRequestInterval-minLargeRequestInterval)/100*excessPercent)
 }
 
+// GetLargeRequestInterval returns the least time between two large requests above the heap's ceiling.
+func (b *Budget) GetLargeRequestInterval() time.Duration {
+	return time.Duration(b.largeRequests.interval.Load())
+}
+
+// NewOverdraftAccount returns an account for Add, whose holders have passed TryAdmitLarge and need further large requests
+// to finish. Its bytes can delay those, but never exclude them.
+func (b *Budget) NewOverdraftAccount(copyCount int64) *Account {
+	account := b.NewAccount(copyCount, 0)
+	if account != nil {
+		account.isOverdraft = true
+	}
+	return account
+}
+
 // allowsSingleRequest reports whether an empty account may exceed its limit.
 func (a *Account) allowsSingleRequest(size int64) bool {
 	b, memorySize := a.budget, size*a.copyCount
-	usedSize := b.usedSize.Load()
+	usedSize := b.usedSize.Load() - b.largeRequests.overdraftSize.Load()
 	return memorySize <= maxUnboundedSize ||
 		(!b.IsAboveTarget() || usedSize+min(memorySize, usedSize) <= b.maxCapacity.Load()) && a.TryAdmitLarge(size)
 }
@@ -53,7 +70,7 @@ func (a *Account) TryAdmitLarge(size int64) bool {
 	limiter := &a.budget.largeRequests
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()
-	now, interval := time.Now(), time.Duration(limiter.interval.Load())
+	now, interval := time.Now(), a.budget.GetLargeRequestInterval()
 	if now.Sub(a.largeRequestTime) < priorityInterval {
 		interval *= 2
 	}

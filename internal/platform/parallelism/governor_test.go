@@ -75,6 +75,18 @@ func TestExtraProcessorsAreNoCores(t *testing.T) {
 	}
 }
 
+func TestCoreLimitOutlastsTheGovernorsChanges(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "")
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	defer maxCoreCount.Store(0)
+	LimitCores(1)
+	for _, count := range []int{0, 3, 0} {
+		if setProcessorCount(count); GetCoreCount() != 1 || runtime.GOMAXPROCS(0) != max(count, 1) {
+			t.Errorf("a count of %d gave %d processors and %d cores, expected 1 core", count, runtime.GOMAXPROCS(0), GetCoreCount())
+		}
+	}
+}
+
 func TestOnlyLastingRequestsNearSaturationGetExtraProcessors(t *testing.T) {
 	const coreCount, heavyInput = 4, 8 << 20
 	var o oversubscription

@@ -66,11 +66,12 @@ func (m *Manager) getMaxMemtableBudget() int64 {
 }
 
 // A write above maxUnpacedValueSize is copied about 20 times on its way to the followers, the disk and the bucket, and no budget
-// of those stages is below one value. While the heap is above its target, they get largeWriteInterval to finish with each.
+// of those stages is below one value. While the heap is above its target, they get at least largeWriteInterval to finish with each.
 const maxUnpacedValueSize, largeWriteInterval = 1 << 20, 500 * time.Millisecond
 
 func (m *Manager) admitLargeWrite(now time.Time) bool {
-	if m.MemoryBudget.IsAboveTarget() && now.Sub(time.Unix(0, m.budget.largeWriteTime.Load())).Abs() < largeWriteInterval {
+	if m.MemoryBudget.IsAboveTarget() && now.Sub(time.Unix(0, m.budget.largeWriteTime.Load())).Abs() <
+		max(largeWriteInterval, m.MemoryBudget.GetLargeRequestInterval()) {
 		return false
 	}
 	m.budget.largeWriteTime.Store(now.UnixNano())

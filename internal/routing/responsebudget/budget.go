@@ -68,7 +68,7 @@ func New(scheduler sched.Scheduler, memoryLimit int64) *Budget {
 // NewWithin is New for a Budget whose memory must also fit nodeBudget, unless that is nil.
 func NewWithin(nodeBudget *memorybudget.Budget, scheduler sched.Scheduler, memoryLimit int64) *Budget {
 	b := &Budget{scheduler: scheduler, memoryLimit: memoryLimit, accountCapacity: max(memoryLimit/64, kv.MaxValueSize) + 2*MaxSmallSize}
-	b.nodeBudget, b.overdraftAccount = nodeBudget, nodeBudget.NewAccount(responseCopyCount, 0)
+	b.nodeBudget, b.overdraftAccount = nodeBudget, nodeBudget.NewOverdraftAccount(responseCopyCount)
 	for class := range classCount {
 		b.available[class] = nodeBudget.NewPool(scheduler, responseCopyCount, 2*b.accountCapacity)
 		b.overdrafts[class] = sched.NewSemaphore(scheduler, 1)

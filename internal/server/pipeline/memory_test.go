@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/platform/memorybudget"
+	"github.com/curlew-grid/tierkv/internal/routing/responsebudget"
 )
 
 func TestBatchesThatWaitForAColdKeyDoNotBlockOtherReads(t *testing.T) {
@@ -33,5 +35,19 @@ func TestBatchesThatWaitForAColdKeyDoNotBlockOtherReads(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		checkBatch(listKeys("hot", 1), 1, 3*time.Second)
+	})
+}
+
+func TestPipelineHasNoSpareStepsWhileHeapIsAboveTarget(t *testing.T) {
+	runWithNode(t, 128<<20, 1, func(n *testNode) {
+		nodeBudget := memorybudget.New(100 << 20)
+		options := Options{Account: responsebudget.NewWithin(nodeBudget, n.scheduler, 128<<20).OpenAccount(nil)}
+		long := New(options)
+		long.AddCommand(kv.Request{Kind: kv.KindGet}, make([][]byte, 1000), true)
+		long.Close()
+		nodeBudget.FitHeap(100<<20, 100<<20)
+		if count := cap(New(options).steps); count > maxSpareStepCount {
+			t.Errorf("a new pipeline holds %d steps", count)
+		}
 	})
 }

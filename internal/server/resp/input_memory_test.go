@@ -3,6 +3,7 @@ package resp
 import (
 	"context"
 	"errors"
+	"net"
 	"testing"
 	"time"
 
@@ -36,4 +37,23 @@ func TestCommandWaitsForItsBufferDuringTheGraceOfAStop(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestIdleCompactConnectionReturnsItsReadBuffer(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
+		socket, remote := net.Pipe()
+		connection := &limitedConnection{Conn: socket, ctx: t.Context()}
+		reader := commandReader{source: socket, limiter: connection, isCompact: true}
+		go func() {
+			_, _ = remote.Write(make([]byte, 4*idleBufferSize))
+			time.Sleep(2 * pipelineBufferTimeout)
+			_ = remote.Close()
+		}()
+		for reader.readMore() == nil {
+			reader.unparsed = nil
+		}
+		if size := cap(reader.buffer); size != idleBufferSize {
+			t.Errorf("the buffer has %d bytes, expected %d", size, idleBufferSize)
+		}
+	})
 }

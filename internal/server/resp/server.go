@@ -66,7 +66,7 @@ func serveSessions(
 		case err == nil && sessionCount.Load() >= connections.GetLimit(getConnectionLimit(nodeBudget.ScaleLimit(memoryLimit))):
 			sessions.Go(func() { refuseConnection(connection) })
 		case err == nil:
-			isCompact := isCompactConnection(sessionCount.Add(1), nodeBudget.ScaleLimit(memoryLimit))
+			isCompact := isCompactConnection(sessionCount.Add(1), nodeBudget.ScaleBuffer(memoryLimit))
 			connections.Add(1)
 			sessions.Go(func() {
 				defer sessionCount.Add(-1)
