@@ -1,7 +1,7 @@
 # One memory budget for all requests
 
 **Problem.** Each earlier fix gave one interface shares of `--memory-limit`. Their sum was several times the limit, and nothing bounded the streams of many Go clients.
-With all kinds of request at once (`TestKnownIssueMixedLoadExceedsMemoryLimit`), three nodes with a limit of 256 MiB peaked at 948, 501 and 552 MiB.
+With all kinds of request at once (`TestAllKindsOfRequestStayWithinMemoryLimit`), three nodes with a limit of 256 MiB peaked at 948, 501 and 552 MiB.
 
 | Option | Verdict |
 |---|---|
@@ -28,9 +28,11 @@ Peak RSS of the worst node in MiB, at a limit of 256. Three nodes and the load s
 | The same with `GOMAXPROCS=32`, and with 8 | 273, 276; 244, 237. Hence one core for each 32 MiB. |
 
 In version 1 memory cgroups of 256 and 2,560 MiB, with `-mixed-memory-limit`, no node was killed in one run each of 30 and 40 s. They peaked at 222 and 2,056 MiB.
-An earlier run at 2,560 MiB had reached 2,517. The probable cause was the population of the heap, which ignored pages outside its region and now follows the resident size; that case has no test.
+An earlier run at 2,560 MiB had reached 2,517. The probable cause was the population of the heap, which ignored pages outside its region and now follows the resident size.
 
 A cgroup that was lowered from 768 to 330 MiB before a load for 768 killed the node twice. The causes were the buffers of RESP connections, and the frames of refused gRPC calls. It then survived one run, with an RSS of 345 MiB.
+
+On 32 cores the load still reached 253 to 319 MiB, until [large requests followed the measured heap](bugs/large-requests-ignore-the-heap.md).
 
 ## Wrong first versions
 

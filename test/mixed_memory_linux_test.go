@@ -26,7 +26,7 @@ import (
 )
 
 var (
-	mixedMemoryLimit = flag.Int("mixed-memory-limit", 256, "--memory-limit of TestMixedLoadStaysWithinMemoryLimit, in MiB; the load grows with it")
+	mixedMemoryLimit = flag.Int("mixed-memory-limit", 256, "--memory-limit of TestAllKindsOfRequestStayWithinMemoryLimit, in MiB; the load grows with it")
 	mixedDuration    = flag.Duration("mixed-duration", 8*time.Second, "least duration of that test's load")
 	mixedKinds       = flag.String("mixed-kinds", "", "regular expression that selects that test's kinds of request")
 )
@@ -334,7 +334,7 @@ func (l *mixedLoad) runKinds(kinds []requestKind, minDuration time.Duration) {
 	runs.Wait()
 }
 
-func TestMixedLoadStaysWithinMemoryLimit(t *testing.T) {
+func TestAllKindsOfRequestStayWithinMemoryLimit(t *testing.T) {
 	skipUnlessLong(t)
 	l, selection := startMixedLoad(t, *mixedMemoryLimit), regexp.MustCompile(*mixedKinds)
 	var kinds []requestKind

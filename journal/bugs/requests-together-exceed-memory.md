@@ -10,4 +10,4 @@ gRPC kept each call that was refused for its credentials or cluster until its de
 **Open.** Beside the other process-level tests on 32 cores, the leader once peaked at 319 of 256 MiB, of which 39 were mapped files. Twelve further runs there had 253 to 304 MiB. The cause was not sought.
 The test had asserted the limit, and passed in its author's runs on three CPUs. It now skips above the limit as a known issue, and fails above 1.5 times it. A fix must restore the assertion.
 
-**Tests.** `TestKnownIssueMixedLoadExceedsMemoryLimit`, `TestBusyRedisConnectionsStayWithinMinimumMemoryLimit`, and those of `memorybudget` and of `internal/server/memory_budget_test.go`.
+**Tests.** `TestAllKindsOfRequestStayWithinMemoryLimit`, `TestBusyRedisConnectionsStayWithinMinimumMemoryLimit`, and those of `memorybudget` and of `internal/server/memory_budget_test.go`.
