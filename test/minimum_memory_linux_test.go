@@ -38,10 +38,10 @@ func TestSmallRedisWritesStayWithinMinimumMemoryLimit(t *testing.T) {
 	if successCount.Load() == 0 {
 		t.Error("no pipeline succeeded")
 	}
-	c.checkPeakMemory(memoryLimit, true)
+	c.checkPeakMemory(memoryLimit)
 }
 
-func TestLargeWritesOfManyClientsFitMinimumCgroup(t *testing.T) {
+func TestLargeWritesStayWithinMinimumMemoryLimit(t *testing.T) {
 	const memoryLimit, callerCount, roundCount = 128 << 20, 30, 2
 	skipUnlessLong(t)
 	c := startCluster(t, clusterOptions{nodeArguments: []string{"--memory-limit", "128MiB"}})
@@ -62,7 +62,7 @@ func TestLargeWritesOfManyClientsFitMinimumCgroup(t *testing.T) {
 	if callers.Wait(); successCount.Load() < callerCount {
 		t.Errorf("only %d puts succeeded", successCount.Load())
 	}
-	c.checkPeakMemory(memoryLimit, false)
+	c.checkPeakMemory(memoryLimit)
 }
 
 func TestBusyRedisConnectionsStayWithinMinimumMemoryLimit(t *testing.T) {
@@ -89,16 +89,16 @@ func TestBusyRedisConnectionsStayWithinMinimumMemoryLimit(t *testing.T) {
 	if t.Logf("%d replies were OK", successCount.Load()); successCount.Load() <= connectionCount {
 		t.Error("no write succeeded")
 	}
-	c.checkPeakMemory(memoryLimit, true)
+	c.checkPeakMemory(memoryLimit)
 }
 
-// checkPeakMemory leaves out the pages of the executable, which a cgroup can reclaim, unless includesFiles is set.
-func (c *testCluster) checkPeakMemory(memoryLimit uint64, includesFiles bool) {
+// checkPeakMemory includes mapped files.
+func (c *testCluster) checkPeakMemory(memoryLimit uint64) {
 	c.t.Helper()
 	for _, node := range c.Nodes {
 		status := c.readProcessStatus(node)
 		c.t.Logf("%s has a peak RSS of %d MiB, and %d MiB of mapped files", node.Name, status.VmHWM>>20, status.RssFile>>20)
-		if status.VmHWM-status.RssFile > memoryLimit || includesFiles && status.VmHWM > memoryLimit {
+		if status.VmHWM > memoryLimit {
 			c.t.Errorf("that exceeds the limit of %d MiB", memoryLimit>>20)
 		}
 	}

@@ -1,0 +1,30 @@
+# Large requests ignored the measured heap
+
+Found by CI, where the mixed load reached 319 MiB at `--memory-limit` 256 MiB on 32 cores.
+
+**Method.** A patched build sampled the runtime's metrics and every account each 25 ms, and wrote heap profiles at the peaks.
+
+**Cause.** The live heap, not the collector. Connections, stacks, memtables and the runtime took about 140 of the soft limit's 190 MiB, so the budget's capacity was at its floor of 9. But requests held 70 to 98 MiB, through exceptions:
+
+- Each of about 20 empty accounts could take one value of 4 MiB, up to the largest capacity in all, and without a bound until a measurement, 100 ms apart, had exceeded the target.
+- A batch's overdraft, a gRPC write above its share and the pages of feeds needed no admission. Four stalled feed streams held 40 MiB.
+- A pooled RESP pipeline kept the steps of its longest use, uncounted, and an idle connection kept 16 KiB.
+
+With the live heap at the soft limit, the collector ran every 30 ms. In three of five runs its CPU limiter then stopped the assists, and garbage added up to 30 MiB.
+Wrong guesses: the scavenger kept up, and fragmentation and the caches of eight processors took only 10 to 20 MiB.
+
+**Fix.** All these exceptions pass one [limiter](../../internal/platform/memorybudget/README.md), which paces them above a ceiling of the heap. It never refuses for good, since other memory can keep a heap there. Each collection cycle is measured at once.
+A blocked feed stream keeps only its encoded response, and RESP drops its spare memory.
+
+| Change, each added to the previous; 32 CPUs with a load average of 80 to 210 | Leader's peak RSS in MiB |
+|---|---|
+| None | 234, 304, 287, 264, 275, 301 |
+| A fixed interval of 250 ms above the ceiling; feeds; pooled steps | 230 to 247 in 5 runs |
+| An interval that grows with the excess; gRPC writes; idle buffers | 226 to 245 in 24 runs |
+| A lower ceiling; small buffers for more new connections | 227 to 246 in 9 runs with profiling |
+
+**Also found.** A `BatchGet` that held 24 MiB in its overdraft excluded its own last read while the heap was above the target, and failed after 30 s. Overdrafts now only delay other large requests.
+
+**Cost.** At 128 MiB, 60 puts of 4 MiB take 32 to 49 s instead of 15. A plain put has no new work.
+
+**Tests.** `TestAllKindsOfRequestStayWithinMemoryLimit`, which now includes the executable's pages, those of `large_requests_test.go`, `TestPipelineHasNoSpareStepsWhileHeapIsAboveTarget`, `TestIdleCompactConnectionReturnsItsReadBuffer` and `TestLargeFeedResponseKeepsOnlyItsEncoding`.
