@@ -21,7 +21,7 @@ A blocked feed stream keeps only its encoded response, and RESP drops its spare 
 | None | 234, 304, 287, 264, 275, 301 |
 | A fixed interval of 250 ms above the ceiling; feeds; pooled steps | 230 to 247 in 5 runs |
 | An interval that grows with the excess; gRPC writes; idle buffers | 226 to 245 in 24 runs |
-| A lower ceiling; small buffers for more new connections | 227 to 246 in 9 runs with profiling |
+| A lower ceiling; small buffers for more new connections | 226 to 246 in 9 runs with profiling |
 
 **Also found.** A `BatchGet` that held 24 MiB in its overdraft excluded its own last read while the heap was above the target, and failed after 30 s. Overdrafts now only delay other large requests.
 
