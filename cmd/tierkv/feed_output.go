@@ -14,7 +14,7 @@ import (
 )
 
 // changeLinePattern matches the start of a line of `feed read`.
-var changeLinePattern = regexp.MustCompile(`^( $| ?\{("|$)|\d+\t)`)
+var changeLinePattern = regexp.MustCompile(`^( $| ?\{("|\x00|$)|\d+\t)`)
 
 // feedOutput is the standard output of `feed read`.
 type feedOutput struct {
@@ -105,8 +105,13 @@ func (o *feedOutput) finishLastLine(canTruncate bool) error {
 	line, readErr := o.readPartialLine(info.Size())
 	if readErr == nil && len(line) == 0 || readErr != nil && o.hasWritten {
 		return nil
-	} else if canTruncate && changeLinePattern.Match(line) && !json.Valid(line) &&
-		o.file.Truncate(o.findBatchStart(line, info.Size()-int64(len(line)))) == nil {
+	}
+	offset := info.Size() - int64(len(line))
+	// After a power loss, ext4 can have zero bytes in place of the end of a file.
+	if len(line) > 0 && len(bytes.Trim(line, "\x00 ")) == 0 && line[len(line)-1] == 0 {
+		line = []byte(`{"`)
+	}
+	if canTruncate && changeLinePattern.Match(line) && !json.Valid(line) && o.file.Truncate(o.findBatchStart(line, offset)) == nil {
 		_, err = o.file.Seek(0, io.SeekEnd)
 		return err
 	}

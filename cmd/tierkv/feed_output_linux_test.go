@@ -135,6 +135,16 @@ func TestUnrecordedBatchIsRemovedAfterACutAtAnySector(t *testing.T) {
 	}
 }
 
+func TestZeroBytesOfPowerLossAreRemovedWithTheirBatch(t *testing.T) {
+	batch, earlier := formatChangeLines(3, 2, 1), appendBatch(t, "", formatChangeLines(1, 2, 1))
+	expected := appendBatch(t, earlier, batch)
+	for size := len(earlier); size < len(expected); size++ {
+		if actual := appendBatch(t, expected[:size]+strings.Repeat("\x00", 100), batch); actual != expected {
+			t.Errorf("after %q and zero bytes the file has %q, expected %q", expected[:size], actual, expected)
+		}
+	}
+}
+
 func TestRemovalOfABatchKeepsAllEarlierLines(t *testing.T) {
 	batch, whole := formatChangeLines(3, 2, 1), appendBatch(t, "", formatChangeLines(1, 2, 1))
 	filtered := whole[:strings.IndexByte(whole, '\n')+1]

@@ -60,7 +60,10 @@ def store_correction(client: Client, report: Report) -> None:
         client.write_atomically([state_put])  # An imported reading has no state.
     if report.reading in known_readings:
         return
-    if state and state[:STATE_VERSION_SIZE] == str(state_put.value).encode()[:STATE_VERSION_SIZE]:
+    # Another process may store the state of the replaced value meanwhile, whose version equals that of state_put.
+    if not state:
+        state_put = Put(state_put.key, state_put.value, if_exists=False)
+    elif state[:STATE_VERSION_SIZE] <= str(state_put.value).encode()[:STATE_VERSION_SIZE]:
         state_put = Put(state_put.key, state_put.value, if_value=state)
     client.write_atomically([Put(report.get_history_key(), encode_json({**report.reading, "replaced": known_readings}), if_value=stored), state_put])
 

@@ -14,3 +14,5 @@ An invalid line is reported, the others are stored, and the exit code is 1. A ba
 **Cost.** A repeated report takes three more calls. A correction back to a replaced value cannot be told from a repetition, and is ignored.
 
 **Tests.** python/tests/test_examples.py.
+
+A later test sent a repetition and a correction of an imported reading to two processes, and the state kept the replaced value in 235 of 500 meters. The correction had read no state, so it wrote a newest-wins put, which the repetition's equal version made a skipped one. It now writes on the condition of the state that it has read, unless that is newer (`test_ingest_keeps_a_correction_beside_a_concurrent_repetition`).

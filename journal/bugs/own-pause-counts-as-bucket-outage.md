@@ -6,9 +6,11 @@ Found by reading, in the search for the one failure of `TestPausedMajorityServes
 
 **Cause.** The system leader grants leases by its majority alone once the bucket has been silent for 2 s. It measured that on the clock, which also runs while the process is paused or starved.
 
-**Fix.** It waits in 20 steps of 100 ms, so a pause takes only one. A check with a step of 1 s or more is repeated, since the pause has also used up its retries.
+**Fix.** A leader without a lease also needs 15 steps of 100 ms in which its reads failed, and a pause takes only one. The steps of consecutive reads add up, unless a recovery would fit between them.
 A bucket that is itself slow for 2 s remains a limit of the fault model.
 
-**Cost.** A pause during a real outage delays the next lease by one check.
+**A wrong first fix** counted 20 steps in every check, and discarded a check with a pause of 1 s. A second test, on real processes, paused all nodes for 1.2 s of every 2.7 s in a real outage: no check counted, and all leases expired.
 
-**Test.** `TestRemovedMajorityGetsNoLeaseAfterSecondPause`.
+**Cost.** A node that has no lease in a real outage must run for 1.5 s before it gets one.
+
+**Test.** `TestRemovedMajorityGetsNoLeaseAfterSecondPause`, `TestLeasesOutlastRepeatedPausesInBucketOutage`.

@@ -17,3 +17,5 @@ gRPC 1.78 applies the shorter `keepalive_timeout_ms` only to TCP's acknowledgeme
 **Cost.** A second connection for each node that gets large requests. A large write to a node that has just paused ends as unknown at its attempt's deadline, 15 s by default, instead of after 6 s. A large read on a slow link first loses 6 s.
 
 **Tests.** `test_large_messages_cross_slow_link` and `test_close_ends_a_replaced_bulk_channel` in python/tests/test_slow_link.py.
+
+A second test found that a feed with several endpoints never passed a large value. The next attempt took another endpoint's ordinary channel, and that stream's first response, a mere cursor, reset the choice. One flag now serves all endpoints, and only changes reset it. The test's client has all endpoints.

@@ -6,6 +6,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import tierkv
 from conftest import BINARY, start_cluster, wait_until
 
 CHECKOUT = Path(__file__).parents[2]
@@ -48,6 +49,24 @@ def test_ingest_keeps_corrections_and_the_order_of_local_times(client, endpoints
             "h/20261025010000": {"wh": 3, "replaced": [{"wh": 2}]},
             "state": {"time": "20261025010000", "wh": 3},
         }
+
+
+def test_ingest_keeps_a_correction_beside_a_concurrent_repetition(client, endpoints, tmp_path):
+    # The other process stores the state of the imported value just before the correction is sent.
+    (tmp_path / "sitecustomize.py").write_text(
+        "import tierkv\n"
+        "write = tierkv.Client.write_atomically\n"
+        "def write_after_repetition(client, writes):\n"
+        "    tierkv.Client.write_atomically = write\n"
+        """    client.put("m/0004/00000001/state", '{"time":"20270101000000","wh":10}')\n"""
+        "    return write(client, writes)\n"
+        "tierkv.Client.write_atomically = write_after_repetition\n"
+    )
+    client.put("m/0004/00000001/h/20270101000000", '{"wh":10}')
+    environment = build_environment(endpoints)
+    environment["PYTHONPATH"] = f"{tmp_path}:{Path(tierkv.__file__).parents[1]}"
+    subprocess.run(INGEST_COMMAND, env=environment, input=format_reports("0004", [(1, "2027-01-01T00:00:00Z", 20)]), text=True, timeout=120, check=True)
+    assert scan_values(client, "m/0004/00000001/")["state"] == {"time": "20270101000000", "wh": 20}
 
 
 def test_ingest_stores_a_report_while_its_input_is_open(client, endpoints):

@@ -60,8 +60,10 @@ def test_large_messages_cross_slow_link(endpoints, client):
 
     def run_call(call):
         # The value takes 10 s. Clients with the same address would share a connection.
-        with start_slow_proxy(endpoints.split(",")[0], 400_000) as address, tierkv.Client(address, timeout=120) as slow_client:
-            return call(slow_client)
+        with contextlib.ExitStack() as proxies:
+            addresses = [proxies.enter_context(start_slow_proxy(endpoint, 400_000)) for endpoint in endpoints.split(",")]
+            with tierkv.Client(",".join(addresses), timeout=120) as slow_client:
+                return call(slow_client)
 
     calls = [
         lambda slow_client: slow_client.put("slow/written", value),

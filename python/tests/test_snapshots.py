@@ -108,3 +108,13 @@ def test_example_bills_the_same_after_compaction_collection_and_restart(tmp_path
         bucket_flags = f"--direct --s3-endpoint {bucket_endpoint} --s3-bucket tierkv --s3-path-style --s3-access-key dev --s3-secret-key dev"
         assert run_example(nodes, "second") == bill
         assert run_example(nodes, "direct", *bucket_flags.split()) == bill
+
+
+def test_reverse_scan_ends_at_the_key_that_equals_the_prefix(client):
+    keys = [b"reverse/", b"reverse/a", b"reverse/b"]
+    for key in keys:
+        client.put(key, bytes(2**21))
+    client.create_snapshot("reverse", ttl=timedelta(hours=1), prefix="reverse/")
+    actual = [key for key, _ in client.open_snapshot("reverse").scan(reverse=True)]
+    client.delete_snapshot("reverse")
+    assert actual == keys[::-1]

@@ -105,7 +105,7 @@ class FeedCalls:
 
     def _iterate_batches(self, request: pb.ReadFeedRequest) -> Iterator[ChangeBatch]:
         cursor, lag = "", timedelta()
-        for response in self._transport.stream_method("ReadFeed", request, pb.ReadFeedResponse.FromString, self._timeout):
+        for response in self._transport.stream_method("ReadFeed", request, pb.ReadFeedResponse.FromString, lambda response: bool(response.changes), self._timeout):
             if response.cursor:
                 cursor, lag = response.cursor, timedelta(seconds=response.lag_seconds)
                 request.cursor = cursor

@@ -25,7 +25,6 @@ const (
 	// announcementTimeout replaces recordTimeout before the first lease, once the bucket has returned the record.
 	// A lease that misses the announcement of a takeover loses its writes.
 	announcementTimeout = 10 * time.Second
-	readWaitStep        = 100 * time.Millisecond
 )
 
 type leaseRequest struct {
@@ -98,13 +97,15 @@ func (r *renewer) serveGrantLease(target nodeapi.RangeTarget, request leaseReque
 func (r *renewer) runRecordChecks() {
 	// lastSlowAnswer is the end of the last read that succeeded after recordTimeout.
 	var lastSlowAnswer checkTime
+	var silence silenceCounter
 	for ; ; r.checkSignal.Wait(time.Time{}) {
 		if r.recordCheck.getAge(r.Scheduler.Now()) < maxRecordAge {
 			continue
 		}
 		// Leases that rest on an outage must end with it, so a failed check is repeated at once.
 		for replica, isFound := r.Host.GetReplica(keyspace.SystemRangeID); isFound; {
-			if r.awaitRecordCheck(replica.State.System, &lastSlowAnswer) == nil {
+			if r.awaitRecordCheck(replica.State.System, &lastSlowAnswer, &silence) == nil {
+				silence = silenceCounter{}
 				if r.guard.IsOwner() {
 					r.Scheduler.Sleep(tickInterval)
 				}
@@ -118,7 +119,7 @@ func (r *renewer) runRecordChecks() {
 }
 
 // awaitRecordCheck fails if the bucket does, or is slow. The check outlives the call, since a slow bucket may hold a fence.
-func (r *renewer) awaitRecordCheck(state *system.State, lastSlowAnswer *checkTime) error {
+func (r *renewer) awaitRecordCheck(state *system.State, lastSlowAnswer *checkTime, silence *silenceCounter) error {
 	start, read := r.beginRead(), sched.NewFuture[struct{}](r.Scheduler)
 	var isRecordRead atomic.Bool
 	r.Scheduler.Go(func() {
@@ -128,7 +129,9 @@ func (r *renewer) awaitRecordCheck(state *system.State, lastSlowAnswer *checkTim
 		}
 		read.Resolve(struct{}{}, err)
 	})
-	isPaused, err := r.awaitRead(read)
+	// A node with a lease is not one that a recovery has removed yet.
+	isSilenceProven := r.guard.CheckLease() == nil || silence.awaitRead(r.Scheduler, read)
+	_, err := read.Wait(start.time.Add(recordTimeout))
 	if err != nil {
 		r.Scheduler.Go(func() { r.checkFences(state, start) })
 	}
@@ -137,26 +140,12 @@ func (r *renewer) awaitRecordCheck(state *system.State, lastSlowAnswer *checkTim
 	}
 	// While a slow bucket answers, leases rest on its answers, so that they expire within FenceDelay of a fence.
 	now := r.Scheduler.Now()
-	if err != nil && !isPaused && (lastSlowAnswer.getAge(now) >= leaseRenewalAge || r.recordCheck.getAge(now) >= maxSlowRecordAge) {
+	if err != nil && isSilenceProven && (lastSlowAnswer.getAge(now) >= leaseRenewalAge || r.recordCheck.getAge(now) >= maxSlowRecordAge) {
 		r.tokenSequence.Store(nil)
 		r.failedCheck.Store(&start.time)
 		r.recordCheck.advanceTo(start.time, now)
 	}
 	return err
-}
-
-// awaitRead waits for recordTimeout in steps, so that time in which this process does not run is no silence of the bucket.
-// isPaused reports a step that was long enough to use up the retries of read.
-func (r *renewer) awaitRead(read *sched.Future[struct{}]) (isPaused bool, err error) {
-	for range recordTimeout / readWaitStep {
-		startTime := r.Scheduler.Now()
-		_, err = read.Wait(startTime.Add(readWaitStep))
-		if isPaused = isPaused || r.Scheduler.Now().Sub(startTime) >= recordTimeout/2; read.IsResolved() {
-			_, err = read.Wait(time.Time{})
-			break
-		}
-	}
-	return isPaused, err
 }
 
 func (r *renewer) isLastCheckFailed() bool {

@@ -73,6 +73,23 @@ func TestRemovedMajorityGetsNoLeaseAfterSecondPause(t *testing.T) {
 	}
 }
 
+func TestLeasesOutlastRepeatedPausesInBucketOutage(t *testing.T) {
+	for _, faults := range []objstore.Faults{{LatencyP50: time.Hour}, {IsDown: true}} {
+		for _, times := range [][2]time.Duration{{1200 * time.Millisecond, 1500 * time.Millisecond}, {800 * time.Millisecond, 100 * time.Millisecond}} {
+			runWithData(t, func(c *nodetest.Cluster) {
+				pauseTime, runTime := times[0], times[1]
+				c.Bucket.SetFaults(faults)
+				for endTime := c.Now().Add(time.Minute); c.Now().Before(endTime); {
+					resumeNodes := pauseNodes(c, c.Nodes...)
+					c.Sleep(pauseTime)
+					resumeNodes()
+					requireLeases(c, runTime)
+				}
+			})
+		}
+	}
+}
+
 // throttledDeleter refuses deletions while isThrottled is set.
 type throttledDeleter struct {
 	objstore.Store

@@ -135,6 +135,9 @@ func (c Client) ExecuteRead(handle Handle, request kv.Request) kv.Response {
 		return kv.NewErrorResponse(err)
 	case response.IsNotFound:
 		return kv.Response{Status: kv.StatusNotFound}
+	case read.IsReverse && keyspace.Key(response.ResumeKey) <= read.Span.Start:
+		// The next page would be outside the snapshot.
+		return kv.Response{Value: response.Value}
 	default:
 		return kv.Response{Value: response.Value, ResumeKey: response.ResumeKey}
 	}
