@@ -6,8 +6,9 @@ import subprocess
 import sys
 from pathlib import Path
 
-import tierkv
 from conftest import BINARY, start_cluster, wait_until
+
+import tierkv
 
 CHECKOUT = Path(__file__).parents[2]
 INGEST_COMMAND = [sys.executable, CHECKOUT / "examples/python/ingest.py"]

@@ -105,7 +105,8 @@ class FeedCalls:
 
     def _iterate_batches(self, request: pb.ReadFeedRequest) -> Iterator[ChangeBatch]:
         cursor, lag = "", timedelta()
-        for response in self._transport.stream_method("ReadFeed", request, pb.ReadFeedResponse.FromString, lambda response: bool(response.changes), self._timeout):
+        decode = pb.ReadFeedResponse.FromString
+        for response in self._transport.stream_method("ReadFeed", request, decode, lambda response: bool(response.changes), self._timeout):
             if response.cursor:
                 cursor, lag = response.cursor, timedelta(seconds=response.lag_seconds)
                 request.cursor = cursor
