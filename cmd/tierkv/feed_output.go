@@ -108,12 +108,19 @@ func (o *feedOutput) finishLastLine(canTruncate bool) error {
 	}
 	offset := info.Size() - int64(len(line))
 	// After a power loss, ext4 can have zero bytes in place of the end of a file.
-	if len(line) > 0 && len(bytes.Trim(line, "\x00 ")) == 0 && line[len(line)-1] == 0 {
+	hasZeroBytes := bytes.HasSuffix(line, []byte{0})
+	if hasZeroBytes && len(bytes.Trim(line, "\x00 ")) == 0 {
 		line = []byte(`{"`)
 	}
-	if canTruncate && changeLinePattern.Match(line) && !json.Valid(line) && o.file.Truncate(o.findBatchStart(line, offset)) == nil {
-		_, err = o.file.Seek(0, io.SeekEnd)
-		return err
+	if canTruncate && changeLinePattern.Match(line) && !json.Valid(line) {
+		// Any other size shows an edit, which may have removed the line that ended the batch before.
+		if hasZeroBytes || info.Size()%sectorSize == 0 {
+			offset = o.findBatchStart(line, offset)
+		}
+		if o.file.Truncate(offset) == nil {
+			_, err = o.file.Seek(0, io.SeekEnd)
+			return err
+		}
 	}
 	_, err = io.WriteString(o.writer, "\n")
 	return err

@@ -150,18 +150,27 @@ func TestRemovalOfABatchKeepsAllEarlierLines(t *testing.T) {
 	filtered := whole[:strings.IndexByte(whole, '\n')+1]
 	// The second is from release 0.4, and the last two are other text.
 	for _, earlier := range []string{whole, formatChangeLines(1, 2, 1), filtered, strings.TrimSpace(filtered), "text { }\n", `{"key":"x" }` + "\n"} {
-		expected := appendBatch(t, earlier, batch)
-		if !strings.HasPrefix(expected, earlier) {
-			t.Errorf("the file has %q, expected it to start with %q", expected, earlier)
-		}
-		for size := len(earlier); size < len(expected)-1; size++ {
-			// No sector ends at a line's end.
-			if size > len(earlier)+1 && (expected[size] == '\n' || expected[size-1] == '\n') {
+		// The first line puts each byte of the batch at the end of a sector.
+		for length := 0; length <= len(batch)+len(continuedSuffix); length++ {
+			earlier := strings.Repeat("x", sectorSize-1-len(earlier)-length) + "\n" + earlier
+			expected := appendBatch(t, earlier, batch)
+			if !strings.HasPrefix(expected, earlier) {
+				t.Errorf("the file has %q, expected it to start with %q", expected, earlier)
+			} else if len(expected)-1 <= sectorSize {
 				continue
 			}
-			if actual := appendBatch(t, expected[:size], batch); actual != expected {
-				t.Errorf("after %q the file has %q, expected %q", expected[:size], actual, expected)
+			if actual := appendBatch(t, expected[:sectorSize], batch); actual != expected {
+				t.Errorf("after %q the file has %q, expected %q", expected[:sectorSize], actual, expected)
 			}
 		}
+	}
+}
+
+func TestEditOfCutFileRemovesNoEarlierBatch(t *testing.T) {
+	batch, earlier := formatChangeLines(100, 25, 1), appendBatch(t, "", formatChangeLines(1, 3, 1))
+	lines := strings.SplitAfter(appendBatch(t, earlier, batch)[:sectorSize], "\n")
+	kept := lines[0] + lines[1]
+	if actual := appendBatch(t, kept+strings.Join(lines[3:], ""), batch); !strings.HasPrefix(actual, kept) {
+		t.Errorf("the file has %q, expected it to start with %q", actual, kept)
 	}
 }

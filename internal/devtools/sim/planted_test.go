@@ -120,7 +120,7 @@ var plantedBugs = []struct {
 	{"each node logs its snapshot barriers by itself", []sourceEdit{
 		{"operations/namedsnapshot/instant.go", "var tokens []holdToken", `for i := range nodeIDs {
 			tokens, _ := s.holdWrites(nodeIDs[i:i+1], span)
-			if _ = s.releaseWrites(nodeIDs[i:i+1], tokens, span, barrier); i == len(nodeIDs)-1 { return nil }
+			if _ = s.releaseWrites(nodeIDs[i:i+1], tokens, span, release); i == len(nodeIDs)-1 { return nil }
 		}; var tokens []holdToken`},
 	}},
 	{"a Raft snapshot omits the changes in memtables", []sourceEdit{

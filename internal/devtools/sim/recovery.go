@@ -191,10 +191,10 @@ func (c *client) recoverMajorityAfterExpiry() {
 	}
 	for _, m := range survivors {
 		for _, status := range m.listReplicas() {
-			// A replica that a move has just removed may not know it yet, and will be deleted.
+			// A replica that a move has just removed may not know it yet, and will be deleted. Its range may have merged since.
 			if slices.ContainsFunc(c.newestRoutes.List(status.State.Descriptor.Span), func(route kv.Route) bool {
 				_, isMember := route.Descriptor.FindReplicaOnNode(m.getNodeID())
-				return route.Descriptor.ID == status.State.Descriptor.ID && !isMember
+				return !isMember
 			}) {
 				continue
 			}
