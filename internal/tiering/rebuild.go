@@ -35,8 +35,11 @@ type rebuildRequest struct {
 	UnverifiedHash uint64 `cbor:"3,keyasint,omitempty"`
 	// Snapshot, if set, holds Reference. It requires cluster version 5.
 	Snapshot *snapshotPart `cbor:"4,keyasint,omitempty"`
-	// acceptsUnverifiedCopies stays on the leader.
+	// LeaderState, if set, selects the tables of a removed replica, which has no state of its own.
+	LeaderState *rangestate.State `cbor:"5,keyasint,omitempty"`
+	// acceptsUnverifiedCopies and removedNodeID stay on the leader. That node, if any, is asked after the members.
 	acceptsUnverifiedCopies bool
+	removedNodeID           keyspace.NodeID
 }
 
 // rebuilder packs the tables that it rebuilds, since thousands of ranges can share one lost object.
@@ -55,11 +58,14 @@ func startRebuilder(s *service) *rebuilder {
 }
 
 func (r *rebuilder) serveRebuildReference(request rebuildRequest) (*rangestate.CommitCompaction, error) {
-	replica, isFound := r.Host.GetReplica(request.RangeID)
-	if !isFound {
-		return nil, fmt.Errorf("the node has no data of range %d", request.RangeID)
+	t := &task{state: request.LeaderState, bytes: request.Reference.Bytes, rebuild: &request}
+	if t.state == nil {
+		replica, isFound := r.Host.GetReplica(request.RangeID)
+		if !isFound {
+			return nil, fmt.Errorf("the node has no data of range %d", request.RangeID)
+		}
+		t.state = replica.State
 	}
-	t := &task{state: replica.State, bytes: request.Reference.Bytes, rebuild: &request}
 	if err := r.executeTask(t); err != nil {
 		// A wrapped status would make the caller retry, instead of asking the next replica.
 		return nil, errors.New(err.Error())
@@ -130,11 +136,18 @@ func (r *rebuilder) checkEntryCount(view nodeapi.View, damaged manifest.Referenc
 
 // runRebuilds stores the replacement of each task's reference. The ranges' leaders propose the edits.
 func (r *rebuilder) runRebuilds(tasks []*task) {
-	rangeIDs, inputBytes := make([]keyspace.RangeID, len(tasks)), int64(0)
-	for i, t := range tasks {
-		rangeIDs[i], inputBytes = t.getRangeID(), inputBytes+t.bytes
+	var rangeIDs []keyspace.RangeID
+	var removedViews []nodeapi.View
+	var inputBytes int64
+	for _, t := range tasks {
+		if inputBytes += t.bytes; t.rebuild.LeaderState == nil {
+			rangeIDs = append(rangeIDs, t.getRangeID())
+		} else if view, isFound := r.Host.AcquireRemovedCopy(t.state, t.rebuild.Reference); isFound {
+			removedViews = append(removedViews, view)
+		}
 	}
 	views, acquireErr := r.Host.AcquireSealed(rangeIDs)
+	views = append(views, removedViews...)
 	packer := r.newPacker(objstore.PriorityUpload, r.metrics.repairBytes, inputBytes, admission.Upload)
 	defer packer.releaseBuffer()
 	for _, t := range tasks {
@@ -165,6 +178,10 @@ func (r *rebuilder) writeReplacement(packer *packer, view nodeapi.View, request 
 		}
 	}
 	return r.readReplacement(view, request.Reference, func(edit *rangestate.CommitCompaction, source runSource) error {
+		if request.LeaderState != nil {
+			// A removed replica lacks the later range deletions. The manifest keeps all that follow the table, whose keys they hide.
+			source.entries = view.State.Manifest.Deletions.Filter(source.entries, request.Reference.Span, request.Reference.Table.LastDeletion, table.Forward)
+		}
 		return packer.writeRun(view.State, source, &edit.Output)
 	})
 }

@@ -48,6 +48,33 @@ func (s *service) serveRepairCorruptTable(target nodeapi.RangeTarget, reference 
 	return repairedSpan{target.State.Descriptor.Span}, err
 }
 
+// serveRebuildFromRemovedCopy succeeds without UnrebuiltSpans only if the range no longer needs the removed replica's copies.
+func (s *service) serveRebuildFromRemovedCopy(target nodeapi.RangeTarget, request nodeapi.RemovedCopyRequest) (nodeapi.RemovedCopyResponse, error) {
+	state := target.State
+	response := nodeapi.RemovedCopyResponse{Span: state.Descriptor.Span}
+	remaining, err := FindCurrentReferences(s.Services, state, request.Reference)
+	if err != nil {
+		return response, err
+	}
+	for _, current := range remaining {
+		err := CheckReference(s.Services, current, s.options.TransferTimeout)
+		if err == nil {
+			continue
+		} else if _, isDamage := errors.AsType[*DamageError](err); !isDamage {
+			return response, kv.NewError(kv.StatusFailed, "%v", err)
+		}
+		s.Logger.Warn("rebuilding a damaged table from a removed replica", "object", s.GetObjectName(current.Table.Object), "member", request.NodeID)
+		err = repairReference(s.Services, state, rebuildRequest{RangeID: state.Descriptor.ID, Reference: current, removedNodeID: request.NodeID})
+		if kv.GetStatus(err) == kv.StatusRetry {
+			return response, err
+		} else if err != nil {
+			response.UnrebuiltSpans, response.Reason = append(response.UnrebuiltSpans, current.Span), err.Error()
+			response.Deletions = state.Manifest.Deletions.Clip(request.Reference.Span)
+		}
+	}
+	return response, nil
+}
+
 // ReadCurrentState commits an entry that changes nothing, and returns the state at it.
 func ReadCurrentState(services *nodeapi.Services, rangeID keyspace.RangeID) (*rangestate.State, error) {
 	result, err := services.CommitCommand(rangeID, &rangestate.Command{AdvanceGCEpoch: &rangestate.AdvanceGCEpoch{}})
@@ -90,7 +117,7 @@ func repairReference(services *nodeapi.Services, state *rangestate.State, reques
 	snapshots := slices.DeleteFunc(slices.Clone(services.Host.GetSystemState().Snapshots.Published), func(snapshot snapshotmeta.Descriptor) bool {
 		return snapshot.GCEpoch < reference.Table.Object.GCEpoch || !reference.HasExactGenerations
 	})
-	if err := RepairSnapshots(services, reference, snapshots...); err != nil {
+	if err := repairSnapshots(services, snapshotRepairRequest{Reference: reference, RemovedNodeID: request.removedNodeID}, snapshots); err != nil {
 		services.Logger.Warn("a damaged table was not rebuilt for a snapshot", "error", err)
 	}
 	edit, rebuildErr := requestRebuild(services, state, request)
@@ -126,6 +153,15 @@ func requestRebuild(services *nodeapi.Services, state *rangestate.State, request
 			return edit, nil
 		}
 		failures = append(failures, fmt.Errorf("node %d: %w", nodeID, err))
+	}
+	if request.removedNodeID != 0 {
+		request.LeaderState = state
+		edit, err := router.CallNode(services.Router, rebuildReference, request.removedNodeID, request, getDeadline())
+		if err != nil {
+			// A wrapped status would make the caller retry.
+			return nil, fmt.Errorf("the removed replica on node %d: %s", request.removedNodeID, err.Error())
+		}
+		return edit, nil
 	}
 	for _, nodeID := range nodeIDs {
 		if hash, err := router.CallNode(services.Router, hashUnverifiedCopy, nodeID, request, getDeadline()); err == nil {

@@ -32,6 +32,8 @@ var (
 type snapshotRepairRequest struct {
 	Snapshot  snapshotmeta.Descriptor `cbor:"1,keyasint"`
 	Reference manifest.Reference      `cbor:"2,keyasint"`
+	// RemovedNodeID is as in rebuildRequest.
+	RemovedNodeID keyspace.NodeID `cbor:"3,keyasint,omitempty"`
 }
 
 type snapshotRepairRecord struct {
@@ -68,7 +70,12 @@ func (p *snapshotPart) rewindState(state *rangestate.State, damaged manifest.Ref
 
 // RepairSnapshots rebuilds a damaged reference for those of snapshots that have its table.
 func RepairSnapshots(services *nodeapi.Services, reference manifest.Reference, snapshots ...snapshotmeta.Descriptor) error {
+	return repairSnapshots(services, snapshotRepairRequest{Reference: reference}, snapshots)
+}
+
+func repairSnapshots(services *nodeapi.Services, request snapshotRepairRequest, snapshots []snapshotmeta.Descriptor) error {
 	var failures []error
+	reference := request.Reference
 	for _, snapshot := range snapshots {
 		span := snapshot.GetSpan().Intersect(reference.Span)
 		if span.IsEmpty() {
@@ -79,7 +86,7 @@ func RepairSnapshots(services *nodeapi.Services, reference manifest.Reference, s
 			failures = append(failures, fmt.Errorf("snapshot %q: the table is from an import, an earlier release or another cluster", snapshot.Name))
 			continue
 		}
-		request := snapshotRepairRequest{snapshot, reference}
+		request.Snapshot = snapshot
 		if err := rangewalk.CallAll(services.Router, repairSnapshot, request, newRepairWalk(services, span), func(repairedSpan) {}); err != nil {
 			failures = append(failures, fmt.Errorf("snapshot %q: %w", snapshot.Name, err))
 		}
@@ -141,7 +148,7 @@ func (r *snapshotRepairer) repairSpan(state *rangestate.State, request snapshotR
 			if damaged.Table != request.Reference.Table {
 				continue
 			}
-			edit, err := requestRebuild(r.Services, state, rebuildRequest{RangeID: state.Descriptor.ID, Reference: *damaged, Snapshot: part})
+			edit, err := requestRebuild(r.Services, state, rebuildRequest{RangeID: state.Descriptor.ID, Reference: *damaged, Snapshot: part, removedNodeID: request.RemovedNodeID})
 			if err != nil {
 				return err
 			}

@@ -13,10 +13,9 @@
 **Rejected.** A check at the source's removal: a removed replica cannot rebuild. Checking all its tables would read the range's hot data in every move.
 
 **What a third check found.** A latency of 3 s counted as an outage, in which a decommission dropped the copies of 12 ranges unchecked. The outgoing voter's check now waits in an outage too, so such a move does; the repair of a dead node does not.
-After an import over deleted keys no copies were recognized, since the check used `HasHotCopies` instead of `CanBeRebuilt`. Only that test's script covers this repair. A lost table that cannot be rebuilt now blocks the move of its last copies.
+After an import over deleted keys no copies were recognized, since the check used `HasHotCopies` instead of `CanBeRebuilt`. `TestMoveAfterImportRebuildsLostObject` covers that. A lost table that cannot be rebuilt now blocks the move of its last copies.
 
-**Open.** A move proceeds unchecked if the outgoing voter runs 0.4 or does not answer in 4 s, and the removed replica then deletes its tables (`TestKnownIssueRemovedReplicaDeletesLastCopies`). So it does if it holds only the newer part of a lost table.
-Neither was tried. A removed replica could keep a detached copy until its objects are checked, but a rebuild would have to learn to read one.
+A silent outgoing voter, and one with a part of a table, are [another bug](removed-replica-deletes-last-copies.md).
 
 **Cost.** Each move makes a few more calls, and first reads from the bucket the tables whose last copies it drops. It waits for an operator if only unverified copies could rebuild one, or if the bucket was replaced by an earlier copy.
 

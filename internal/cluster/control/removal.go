@@ -16,6 +16,7 @@ import (
 const (
 	describeConcurrency = 64
 	describeTimeout     = 5 * time.Second
+	copyQueryTimeout    = time.Second
 	removalRetryDelay   = time.Second
 )
 
@@ -39,6 +40,9 @@ func (c *coordinator) startRemoval(cluster *placement.Cluster) {
 // leaving before these reads, and is absent from them, cannot become a voter afterwards.
 func (c *coordinator) removeEvacuatedNodes(nodeIDs []keyspace.NodeID) error {
 	state := c.Host.GetSystemState()
+	if nodeIDs = slices.DeleteFunc(nodeIDs, func(id keyspace.NodeID) bool { return c.hasUncheckedCopies(state, id) }); len(nodeIDs) == 0 {
+		return nil
+	}
 	routes, err := c.readAllRoutes()
 	c.Directory.UpdateAll(routes)
 	if err != nil {
@@ -60,6 +64,14 @@ func (c *coordinator) removeEvacuatedNodes(nodeIDs []keyspace.NodeID) error {
 		c.Logger.Info("node removed", "member", id)
 	}
 	return nil
+}
+
+// hasUncheckedCopies delays a decommission, after which the operator may erase the disk (I15). A silent node delays none.
+func (c *coordinator) hasUncheckedCopies(state *system.State, id keyspace.NodeID) (hasCopies bool) {
+	if node, _ := state.FindNode(id); node.State == system.NodeDecommissioning {
+		hasCopies, _ = router.CallNode(c.Router, nodeapi.HasUncheckedCopies, id, kv.Empty{}, c.Scheduler.Now().Add(copyQueryTimeout))
+	}
+	return hasCopies
 }
 
 // readAllRoutes returns routes in key order. After an error, some are missing.

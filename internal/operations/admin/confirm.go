@@ -72,9 +72,10 @@ func (s *Status) checkDisks(problems *problemList) {
 	}
 	if nodes := s.selectNodes(func(node *NodeInfo) bool { return node.Load.ExportBytes > 0 && !node.Load.HasServedAfterRollback }); len(nodes) > 0 {
 		problems.addProblem("exports_kept", SeverityWarning,
-			"The directory lost-writes/ of "+formatIDs("node", nodes)+" has keys of replicas that could not be compared with their ranges. "+
+			"The directory lost-writes/ of "+formatIDs("node", nodes)+" has keys of replicas that could not be compared with their ranges, or of a damaged object. "+
 				"It counts against the disk limit.",
-			"Delete it, unless a node was restored from a copy of its disk; then see \"Lost writes\" in docs/copies.md.")
+			"For files named object-*, see \"Missing objects\" in docs/tiering.md. Delete the others, "+
+				"unless a node was restored from a copy of its disk; then see \"Lost writes\" in docs/copies.md.")
 	}
 	if nodes := s.selectNodes(func(node *NodeInfo) bool { return node.Load.IsRolledBack }); len(nodes) > 0 {
 		problems.addProblem("disk_rolled_back", SeverityWarning,

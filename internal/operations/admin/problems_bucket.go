@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
@@ -35,6 +36,15 @@ func (s *Status) checkBucket(problems *problemList) {
 			"The bucket lacks "+formatCount(findings.LostObjectCount, "referenced object")+" that no replica could rebuild.",
 			findings.FirstLostObject,
 			"`tierkv verify` and `tierkv snapshot verify` list them with their keys. Copy them from a backup or an object version, then run `tierkv gc run`.")
+	}
+	var unrebuiltObject string
+	if nodes := s.selectNodes(func(node *NodeInfo) bool {
+		unrebuiltObject = cmp.Or(unrebuiltObject, node.Load.UnrebuiltObject)
+		return node.Load.UnrebuiltObject != ""
+	}); len(nodes) > 0 {
+		problems.addProblem("last_copies_kept", SeverityWarning,
+			"The damaged object "+unrebuiltObject+" is not rebuilt, and its last hot copies are on "+formatIDs("node", nodes)+". That blocks the move of those copies.",
+			"Restore the object, or delete the span that `tierkv verify` names. Or stop that node during the move: it then exports the copies; see \"Missing objects\" in docs/tiering.md.")
 	}
 	if nodes := s.selectNodes(func(node *NodeInfo) bool { return node.IsObjectStoreThrottled }); len(nodes) > 0 {
 		problems.addProblem("object_store_throttled", SeverityWarning,

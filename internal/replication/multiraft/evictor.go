@@ -92,7 +92,7 @@ func (m *Manager) runEvictor() {
 		m.pendingBytes.Store(usage.pendingBytes)
 		m.maxRunCount.Store(usage.runCount)
 		// Tables that a full disk keeps from being evicted do not matter here, since writes are refused then anyway.
-		m.disk.SetTierUsage(usage.backlogBytes, max(usage.evictableBytes-m.measureBlockedBytes(hasBlock), 0))
+		m.disk.SetTierUsage(usage.backlogBytes, max(usage.evictableBytes-m.measureBlockedBytes(hasBlock), 0)+m.removed.measureEvictableBytes())
 		// Workers signal after every batch while the disk is above the threshold, even if nothing is evictable,
 		// and freed extents leave the allocated bytes only a moment later.
 		m.Scheduler.Sleep(m.Tuning.MaintenanceInterval / 5)

@@ -210,6 +210,7 @@ func (m *Manager) GetNodeLoad() nodeapi.NodeLoad {
 		DifferingReplicaCount:  int(m.verification.differingCount.Load()),
 		PendingComparisonCount: int(m.verification.pendingCount.Load()),
 		HasErasedCheckpoints:   m.Checkpoints.IsErased(),
+		UnrebuiltObject:        m.getUnrebuiltObject(),
 	}
 	load.ReplicaCount, load.LeaderCount = m.countReplicas()
 	return load

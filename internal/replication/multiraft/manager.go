@@ -81,6 +81,8 @@ type Manager struct {
 	deletionQueue             deletionQueue
 	retainedLogs              retainedLogs
 	detached                  detachedCopies
+	removed                   removedCopies
+	damageReport              atomic.Pointer[damageReport]
 	// storedLostRoutes are those that an earlier process left.
 	storedLostRoutes []lostRoutes
 	floors           floorKeeper
@@ -116,7 +118,7 @@ func (m *Manager) Start(rangeReader nodeapi.RangeReader, methods *nodeapi.Regist
 		w.mutex.Unlock()
 		m.Scheduler.Go(w.runLoop)
 	}
-	for _, task := range []func(){m.monitorSpace, m.monitorHealth, m.runFlusher, m.runEvictor, m.runHotCompactor, m.runReplicaCollector, m.awaitCatchUp, m.runOverflowMover, m.runFloorKeeper, m.monitorTableFiles} {
+	for _, task := range []func(){m.monitorSpace, m.monitorHealth, m.runFlusher, m.runEvictor, m.runHotCompactor, m.runReplicaCollector, m.awaitCatchUp, m.runOverflowMover, m.runFloorKeeper, m.monitorTableFiles, m.runRemovedCopyChecker} {
 		m.Scheduler.Go(task)
 	}
 }

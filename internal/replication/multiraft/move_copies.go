@@ -7,14 +7,12 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
 	"github.com/curlew-grid/tierkv/internal/replication/replicarecord"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 	"github.com/curlew-grid/tierkv/internal/storage/deletion"
-	"github.com/curlew-grid/tierkv/internal/storage/manifest"
 )
 
 // A move that drops hot copies is an eviction, so the objects are checked first, and rebuilt if they are damaged (I15).
@@ -52,59 +50,50 @@ func (m *Manager) checkOmission(state *rangestate.State, offered *replicarecord.
 }
 
 func (m *Manager) getEvictedGenerations(rangeID keyspace.RangeID) (deletion.Map, error) {
-	_, evicted := m.describeCopies(rangeID)
+	evicted := allGenerations
+	m.runWithUsableCopies(rangeID, func(r *replica.Replica) { evicted = r.GetHot().EvictedGenerations })
 	return evicted, nil
 }
 
-// describeCopies returns a nil state and allGenerations unless the node has usable copies of the range.
-func (m *Manager) describeCopies(rangeID keyspace.RangeID) (state *rangestate.State, evicted deletion.Map) {
-	evicted = allGenerations
+// runWithUsableCopies calls action under the worker's mutex if the node has usable copies of the range.
+func (m *Manager) runWithUsableCopies(rangeID keyspace.RangeID, action func(r *replica.Replica)) {
 	if s := m.findReplica(rangeID); s != nil {
 		s.runWithReplica(func(r *replica.Replica) {
 			if r.GetState() != nil && !r.IsDamaged() && !r.GetHot().DiffersFromBucket {
-				state, evicted = r.GetState(), r.GetHot().EvictedGenerations
+				action(r)
 			}
 		})
 	}
-	return state, evicted
 }
 
 func (m *Manager) mustDelayRemoval(request removalCheck) (bool, error) {
-	state, evicted := m.describeCopies(request.RangeID)
+	if s := m.findReplica(request.RangeID); s != nil {
+		s.flushUploadedMemtables()
+	}
+	var state *rangestate.State
+	var copies hotCopies
+	m.runWithUsableCopies(request.RangeID, func(r *replica.Replica) {
+		state = r.GetState()
+		copies = hotCopies{state.Descriptor.Span, listUploadedTables(r.GetHot().Version, state), r.GetHot().EvictedGenerations, state.GenerationFloors}
+	})
 	if state == nil {
 		return false, nil
 	}
-	remaining, deadline := slices.Repeat([]deletion.Map{allGenerations}, len(request.RemainingIDs)), m.getDeadline(stepTimeout/2)
-	_ = sched.RunParallel(m.Scheduler, len(remaining), len(remaining), func(index int) error {
-		if nodeID := request.RemainingIDs[index]; m.IsNodeAlive(nodeID) {
-			if generations, err := router.CallNode(m.Router, getEvictedGenerationsMethod, nodeID, request.RangeID, deadline); err == nil {
-				remaining[index] = generations
-			}
-		}
-		return nil
-	})
-	lastCopies := *state
-	lastCopies.Manifest.Runs = nil
-	for reference := range state.Manifest.ListReferences() {
-		hasCopies := func(evicted deletion.Map) bool { return reference.CanBeRebuilt(evicted, state.GenerationFloors) }
-		if hasCopies(evicted) && !slices.ContainsFunc(remaining, hasCopies) {
-			lastCopies.Manifest.Runs = append(lastCopies.Manifest.Runs, manifest.Run{*reference})
-		}
-	}
-	if len(lastCopies.Manifest.Runs) == 0 {
-		return false, nil
-	}
+	liveIDs := slices.DeleteFunc(request.RemainingIDs, func(nodeID keyspace.NodeID) bool { return !m.IsNodeAlive(nodeID) })
+	lastCopies := copies.selectLastCopies(slices.Concat(state.Manifest.Runs...), m.queryEvictedGenerations(request.RangeID, liveIDs))
 	// This waits out an outage too, in which these are the only readable copies. The guard keeps the results of its reads for the next call.
-	isAllowed := sched.NewFuture[bool](m.Scheduler)
-	m.Scheduler.Go(func() {
-		isAllowed.Resolve(m.mayDropCopies(nodeapi.EvictionByAge, nodeapi.Eviction{State: &lastCopies, Before: evicted, After: allGenerations}), nil)
-	})
-	mayDrop, _ := isAllowed.Wait(m.getDeadline(stepTimeout))
-	return !mayDrop, nil
+	result, err := m.startCopyCheck(nodeapi.EvictionByAge, copies, lastCopies).Wait(m.getDeadline(stepTimeout))
+	mustDelay := err != nil || result.verdict != nodeapi.EvictionAllowed
+	if len(result.damaged) > 0 {
+		m.reportDamage(request.RangeID, &result.damaged[0])
+	} else if !mustDelay {
+		m.clearDamageReport(request.RangeID)
+	}
+	return mustDelay, nil
 }
 
-// checkOutgoingCopies fails while an outgoing voter of joint must stay, since only a member can rebuild an object.
-// One that does not answer, as under release 0.4, delays no move.
+// checkOutgoingCopies fails while an outgoing voter of joint must stay, since only a member serves its copies.
+// One that does not answer delays no move, and makes the check with its removed copy.
 func (s *hostedReplica) checkOutgoingCopies(joint *keyspace.Descriptor, remainingIDs []keyspace.NodeID) error {
 	m := s.worker.manager
 	// A range without objects, such as the system range, has nothing to check.
@@ -117,7 +106,7 @@ func (s *hostedReplica) checkOutgoingCopies(joint *keyspace.Descriptor, remainin
 		}
 		request := removalCheck{s.rangeID, remainingIDs}
 		if mustDelay, _ := router.CallNode(m.Router, mustDelayRemovalMethod, member.NodeID, request, m.getDeadline(2*stepTimeout)); mustDelay {
-			return kv.NewError(kv.StatusRetry, "node %d has the last hot copies of objects of range %d that are not checked or rebuilt yet", member.NodeID, s.rangeID)
+			return kv.NewError(kv.StatusRetry, "node %d has the last hot copies of objects of range %d that are not checked or rebuilt yet; `tierkv status` names any that is damaged", member.NodeID, s.rangeID)
 		}
 	}
 	return nil

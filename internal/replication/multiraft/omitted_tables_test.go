@@ -6,9 +6,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
-	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
-	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
@@ -49,19 +47,29 @@ func moveLostObjectToSmallDisks(t *testing.T, bucketLatency time.Duration) {
 
 // loseObjectOfOneHolder returns the only node with hot copies of a lost object, and a new node.
 func (c testCluster) loseObjectOfOneHolder() (holder, target *nodetest.Member) {
+	c.uploadGeneration(func() { c.PutValue("uploaded", "e", "f", "g", "h") })
+	holder, target = c.leaveOneHolder()
+	c.deleteNewestObject()
+	return holder, target
+}
+
+// leaveOneHolder evicts the uploaded tables on all nodes but holder, and adds target.
+func (c testCluster) leaveOneHolder() (holder, target *nodetest.Member) {
 	holder = c.findFollower()
-	c.uploadGeneration(func() { c.PutValue("uploaded", "e") })
+	c.evictOnOtherNodes(holder)
+	target = c.AddNode()
+	c.WaitUntil("the node is ready", target.IsReady)
+	c.Sleep(quietPeriod)
+	return holder, target
+}
+
+func (c testCluster) evictOnOtherNodes(holder *nodetest.Member) {
 	for _, member := range c.Nodes {
 		if member != holder {
 			_, err := router.CallNode(c.Router, nodeapi.EvictSpan, member.GetNodeID(), nodeapi.EvictRequest{Span: keyspace.UserSpan}, c.GetDeadline())
 			c.RequireNoError(err)
 		}
 	}
-	target = c.AddNode()
-	c.WaitUntil("the node is ready", target.IsReady)
-	c.Sleep(quietPeriod)
-	c.deleteNewestObject()
-	return holder, target
 }
 
 func TestMoveOfLastHolderRebuildsLostObject(t *testing.T) {
@@ -79,21 +87,4 @@ func TestMoveOfLastHolderRebuildsLostObject(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestKnownIssueRemovedReplicaDeletesLastCopies(t *testing.T) {
-	testcheck.ExpectTriggeredFailure(t, "the key is unreadable", func(isHolderSilent bool) (hasFailed bool) {
-		nodetest.Run(t, nodetest.Options{LogLevel: slog.LevelError + 1, Settings: []string{"auto_balance=false"}}, func(cluster *nodetest.Cluster) {
-			c := testCluster{cluster, t}
-			holder, target := c.loseObjectOfOneHolder()
-			if isHolderSilent {
-				c.PauseNode(holder)
-			}
-			c.RequireNoError(admin.MoveReplica(c.Router, leftID, holder.GetNodeID(), target.GetNodeID(), c.GetDeadline()))
-			c.ResumeNode(holder)
-			c.Sleep(time.Minute)
-			hasFailed = c.Router.Execute(kv.Request{Kind: kv.KindGet, Key: []byte("e")}, c.Now().Add(30*time.Second)).Status != kv.StatusOK
-		})
-		return hasFailed
-	})
 }

@@ -106,6 +106,13 @@ func Open(options Options, records map[string][]byte, peerOptions peer.Options) 
 	for _, loaded := range detached {
 		hotLists = append(hotLists, loaded.Hot.References)
 	}
+	removedCopies, err := m.removed.loadRecords(records)
+	if err != nil {
+		return nil, err
+	}
+	for _, loaded := range removedCopies {
+		hotLists = append(hotLists, loaded.Hot.References)
+	}
 	var versions []*engine.Version
 	m.engine, versions, err = engine.OpenStore(engine.Options{
 		FS: m.FS, Directory: TableDirectory, Scheduler: m.Scheduler, Metrics: m.Metrics, Logger: m.Logger,
@@ -118,8 +125,12 @@ func Open(options Options, records map[string][]byte, peerOptions peer.Options) 
 	for i, loaded := range detached {
 		loaded.version = versions[len(rangeIDs)+i]
 	}
+	for i, loaded := range removedCopies {
+		loaded.version = versions[len(rangeIDs)+len(detached)+i]
+	}
 	m.SetRetiredBytes(options.RetiredBytes)
-	m.disk.SetTierUsage(recovered.measureTierUsage())
+	backlogBytes, evictableBytes := recovered.measureTierUsage()
+	m.disk.SetTierUsage(backlogBytes, evictableBytes+m.removed.measureEvictableBytes())
 	if _, err := m.refreshDiskLimit(); err != nil {
 		return nil, err
 	}
@@ -160,6 +171,7 @@ func newManager(options Options) *Manager {
 		overflowSignal: scheduler.NewSignal(), overflowPermits: sched.NewSemaphore(scheduler, overflowPermitCount),
 		floors:            floorKeeper{mutex: sched.NewMutex(scheduler), signal: scheduler.NewSignal(), inherited: map[keyspace.RangeID]consensus.VoteLowerBound{}},
 		detached:          detachedCopies{mutex: sched.NewMutex(scheduler), byKey: map[string]*detachedCopy{}},
+		removed:           removedCopies{signal: scheduler.NewSignal(), byKey: map[string]*removedCopy{}},
 		rangeIDs:          rangeIDPool{mutex: sched.NewMutex(scheduler)},
 		outgoingSnapshots: outgoingSnapshots{permits: sched.NewSemaphore(scheduler, maxOutgoingSnapshotCount), sources: map[snapshotID]*snapshotSource{}},
 		replicaOptions: replica.Options{

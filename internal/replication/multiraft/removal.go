@@ -43,6 +43,7 @@ func (s *hostedReplica) startRemoval(nextID keyspace.ReplicaID, provenSpans ...k
 			s.runWithReplica(func(*replica.Replica) { s.isBeingRemoved = false })
 			return
 		}
+		s.flushUploadedMemtables()
 		s.acquireCheckpointLock()
 		defer s.releaseCheckpointLock()
 		var removed []keyspace.Key
@@ -53,7 +54,7 @@ func (s *hostedReplica) startRemoval(nextID keyspace.ReplicaID, provenSpans ...k
 			}
 		})
 		if isPresent {
-			m.commitCheckpoints(nil, replicarecord.ListRemovalChanges(s.rangeID, nextID)...)
+			m.commitRemovals(nil, replicarecord.ListRemovalChanges(s.rangeID, nextID), s.captureRemovedCopy(nil))
 			m.spans.replaceSpans(removed)
 			s.destroyReplica(nextID)
 			m.metrics.removedReplicas.Inc()

@@ -267,6 +267,9 @@ func (m *Manager) checkAbsorbable(overlapped []*hostedReplica, offer *raftSnapsh
 
 func (s *hostedReplica) commitSnapshot(offer *raftSnapshotOffer, hot replicarecord.Hot) error {
 	m, span := s.worker.manager, offer.State.Descriptor.Span
+	for _, replaced := range s.listCopyHolders(listReplaced(m.spans.listOverlapping(span, s), offer), offer) {
+		replaced.flushUploadedMemtables()
+	}
 	s.acquireCheckpointLock()
 	defer s.releaseCheckpointLock()
 	if !m.spans.reserveSpan(span) {
@@ -291,8 +294,13 @@ func (s *hostedReplica) commitSnapshot(offer *raftSnapshotOffer, hot replicareco
 	if offer.base != nil {
 		hot = offer.base.addTables(hot.References)
 	}
+	var removedCopies []*removedCopy
+	for _, replaced := range s.listCopyHolders(absorbed, offer) {
+		removedCopies = append(removedCopies, replaced.captureRemovedCopy(offer)...)
+	}
 	job, err := s.beginInstall(offer, hot)
 	if err != nil {
+		releaseRemovedCopies(removedCopies)
 		return err
 	}
 	var removals []checkpoint.Change
@@ -301,7 +309,7 @@ func (s *hostedReplica) commitSnapshot(offer *raftSnapshotOffer, hot replicareco
 		removals = append(removals, replicarecord.ListRemovalChanges(other.rangeID, replicarecord.MergedTombstone)...)
 		removedKeys = append(removedKeys, other.getState().Descriptor.Span.Start)
 	}
-	m.commitCheckpoints([]*checkpointJob{job}, removals...)
+	m.commitRemovals([]*checkpointJob{job}, removals, removedCopies)
 	m.advanceWitnessedSequence()
 	m.spans.replaceSpans(removedKeys, spanEntry{span: span, hostedReplica: s})
 	s.runWithReplica(func(r *replica.Replica) { r.InstallCheckpoint(&job.checkpoint, job.markDurable()) })

@@ -11,7 +11,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/replication/replicarecord"
 	"github.com/curlew-grid/tierkv/internal/storage/deletion"
 	"github.com/curlew-grid/tierkv/internal/storage/engine"
-	"github.com/curlew-grid/tierkv/internal/storage/manifest"
 )
 
 // The receiver of a snapshot keeps its tables of the generations that the snapshot lacks, as a cold leader's does, since they
@@ -92,10 +91,7 @@ func retainTables(own replicarecord.Hot, ownState *rangestate.State, offered rep
 // listUncertainSpans returns the parts of span outside deletedSpans that may have had a range deletion between the
 // states. The manifest keeps a key's range deletions only for as long as the same table covers the key.
 func listUncertainSpans(span keyspace.Span, deletedSpans []keyspace.Span, earlier, later *rangestate.State) []keyspace.Span {
-	certainSpans, isEarlierTable := slices.Clone(deletedSpans), map[manifest.Table]bool{}
-	for reference := range earlier.Manifest.ListReferences() {
-		isEarlierTable[reference.Table] = true
-	}
+	certainSpans, isEarlierTable := slices.Clone(deletedSpans), collectTables(earlier.Manifest)
 	for reference := range later.Manifest.ListReferences() {
 		if isEarlierTable[reference.Table] {
 			certainSpans = append(certainSpans, reference.Span)

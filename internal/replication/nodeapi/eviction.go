@@ -35,6 +35,8 @@ type Eviction struct {
 	References []engine.Reference
 	// AwaitsComparison is set if the tables are from release 0.4, so that only an operator can have an object rebuilt from them.
 	AwaitsComparison bool
+	// OnDamage, if set, receives each reference that the guard finds missing or corrupt, before the guard returns.
+	OnDamage func(*manifest.Reference)
 }
 
 // DropsCopies reports whether the hot tables may hold some writes of a cold reference.

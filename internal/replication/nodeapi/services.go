@@ -22,6 +22,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/routing/directory"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 	"github.com/curlew-grid/tierkv/internal/storage/engine"
+	"github.com/curlew-grid/tierkv/internal/storage/manifest"
 )
 
 // Services is what a service gets from its node. Services start once the node has an identity, and register their methods before they return.
@@ -79,6 +80,9 @@ type Host interface {
 	// It first flushes sealed memtables, packed together. Ranges without a local replica are left out. The caller releases each version.
 	// On a full disk it returns the views that need no flush, and an error.
 	AcquireSealed(rangeIDs []keyspace.RangeID) ([]View, error)
+	// AcquireRemovedCopy returns state with the uploaded tables of a removed replica that has all hot copies of damaged.
+	// They lack the writes and range deletions since its removal. The caller releases the view.
+	AcquireRemovedCopy(state *rangestate.State, damaged manifest.Reference) (View, bool)
 	// SetDigestHandler names the function that each replica calls, on a new task, when it applies ComputeDigest. The handler releases the view.
 	SetDigestHandler(handle func(id rangestate.DigestID, view View))
 	// SampleKeys returns up to 32 keys, with repeats, drawn uniformly from the leader's operations since the previous call.
@@ -168,6 +172,8 @@ type NodeLoad struct {
 	ExportBytes int64 `cbor:"34,keyasint,omitempty"`
 	// HasBlockedExport is set while an obsolete replica stays because its export has failed.
 	HasBlockedExport bool `cbor:"35,keyasint,omitempty"`
+	// UnrebuiltObject names a damaged object whose last hot copies delay a move from the node, or remain of a removed replica.
+	UnrebuiltObject string `cbor:"36,keyasint,omitempty"`
 	// HasErasedCheckpoints is set if another process has emptied a checkpoint file, so a restart retires the node.
 	HasErasedCheckpoints bool `cbor:"31,keyasint,omitempty"`
 	// PendingComparisonCount counts the replicas whose hot tables of release 0.4 await their comparison with the bucket.

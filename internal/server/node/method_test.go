@@ -26,7 +26,8 @@ var fuzzedMethods = strings.Fields(`
 	recovery.create_system_range recovery.extract_piece recovery.list_replicas recovery.load_entry recovery.read_summary
 	backup.check_version tiering.export_range backup.fence_range range.fence backup.get_restore backup.list_objects backup.load_manifest backup.measure_range backup.read_object backup.write_object
 	gc.check_object gc.store_point gc.unpin_objects recovery.check_entry recovery.check_last_copies recovery.check_owner_record fencing.cancel_attempts fencing.get_sequence
-	control.list_route_changes control.pause_balancing control.plan_stripes control.probe_links control.set_restore node.list_lags range.explain_key telemetry.get_activity`)
+	control.list_route_changes control.pause_balancing control.plan_stripes control.probe_links control.set_restore node.list_lags range.explain_key telemetry.get_activity
+	tiering.rebuild_from_removed_copy node.has_unchecked_copies`)
 
 // The target passes one request to every method, as a node method and as a range method of both first ranges. No node may panic or stop.
 func FuzzMethodRequest(f *testing.F) {

@@ -123,6 +123,9 @@ func (g *evictionGuard) judgeEvictions(cause nodeapi.EvictionCause, evictions []
 			}
 			var mayEvict bool
 			isDamaged := result >= presenceNewlyMissing || content == contentCorrupt
+			if isDamaged && evictions[index].OnDamage != nil {
+				evictions[index].OnDamage(r.Reference)
+			}
 			switch {
 			case isDamaged:
 				isOverdue := g.measureDamageAge(r.Table.Object) > urgentRepairTimeout

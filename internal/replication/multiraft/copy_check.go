@@ -1,0 +1,106 @@
+package multiraft
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/storage/deletion"
+	"github.com/curlew-grid/tierkv/internal/storage/engine"
+	"github.com/curlew-grid/tierkv/internal/storage/manifest"
+)
+
+// damageReportLifetime exceeds the time between two checks of a removed copy.
+const damageReportLifetime = 3 * maxRemovedCheckDelay / 2
+
+// hotCopies describes the uploaded tables of a replica that leaves its range, or has left it.
+type hotCopies struct {
+	span            keyspace.Span
+	tables          []engine.Reference
+	evicted, floors deletion.Map
+}
+
+type copyCheckResult struct {
+	verdict nodeapi.EvictionVerdict
+	damaged []manifest.Reference
+}
+
+// damageReport names a damaged object for which this node has recently kept the hot copies of a range.
+type damageReport struct {
+	rangeID    keyspace.RangeID
+	objectName string
+	time       time.Time
+}
+
+// queryEvictedGenerations returns those of the range's replica on each node, or allGenerations if the node does not answer.
+func (m *Manager) queryEvictedGenerations(rangeID keyspace.RangeID, nodeIDs []keyspace.NodeID) []deletion.Map {
+	evicted, deadline := slices.Repeat([]deletion.Map{allGenerations}, len(nodeIDs)), m.getDeadline(stepTimeout/2)
+	_ = sched.RunParallel(m.Scheduler, len(nodeIDs), len(nodeIDs), func(index int) error {
+		if generations, err := router.CallNode(m.Router, getEvictedGenerationsMethod, nodeIDs[index], rangeID, deadline); err == nil {
+			evicted[index] = generations
+		}
+		return nil
+	})
+	return evicted
+}
+
+// selectLastCopies returns, as one run each, the references that no remaining replica can rebuild, if c can or has
+// writes of them that all of those lack. remaining has their evicted generations.
+func (c hotCopies) selectLastCopies(references []manifest.Reference, remaining []deletion.Map) (selected []manifest.Run) {
+	lastTables := nodeapi.Eviction{References: slices.DeleteFunc(slices.Clone(c.tables), func(hot engine.Reference) bool {
+		return slices.ContainsFunc(remaining, func(evicted deletion.Map) bool { return evicted.FindMax(hot.Span) < deletion.Number(hot.Generation) })
+	})}
+	for _, reference := range references {
+		canRebuild := func(evicted deletion.Map) bool { return reference.CanBeRebuilt(evicted, c.floors) }
+		if !slices.ContainsFunc(remaining, canRebuild) && (canRebuild(c.evicted) || lastTables.DropsCopies(&reference)) {
+			selected = append(selected, manifest.Run{reference})
+		}
+	}
+	return selected
+}
+
+// startCopyCheck asks the guard, on a new task, whether copies may be dropped as far as lastCopies are concerned.
+func (m *Manager) startCopyCheck(cause nodeapi.EvictionCause, copies hotCopies, lastCopies []manifest.Run) *sched.Future[copyCheckResult] {
+	future := sched.NewFuture[copyCheckResult](m.Scheduler)
+	if len(lastCopies) == 0 || m.evictionGuard == nil {
+		future.Resolve(copyCheckResult{}, nil)
+		return future
+	}
+	m.Scheduler.Go(func() {
+		var result copyCheckResult
+		result.verdict = m.evictionGuard(cause, []nodeapi.Eviction{{
+			State:  &rangestate.State{Descriptor: keyspace.Descriptor{Span: copies.span}, Manifest: manifest.Manifest{Runs: lastCopies}},
+			Before: copies.evicted, After: allGenerations, References: copies.tables,
+			OnDamage: func(reference *manifest.Reference) { result.damaged = append(result.damaged, *reference) },
+		}})[0]
+		future.Resolve(result, nil)
+	})
+	return future
+}
+
+func (m *Manager) getObjectName(reference *manifest.Reference) string {
+	id := reference.Table.Object
+	return id.GetName(m.System.GetSystemState().GetObjectCluster(id.GCEpoch))
+}
+
+func (m *Manager) reportDamage(rangeID keyspace.RangeID, damaged *manifest.Reference) {
+	m.damageReport.Store(&damageReport{rangeID, m.getObjectName(damaged), m.Scheduler.Now()})
+}
+
+func (m *Manager) clearDamageReport(rangeID keyspace.RangeID) {
+	if report := m.damageReport.Load(); report != nil && report.rangeID == rangeID {
+		m.damageReport.CompareAndSwap(report, nil)
+	}
+}
+
+// getUnrebuiltObject returns the value of nodeapi.NodeLoad.UnrebuiltObject.
+func (m *Manager) getUnrebuiltObject() string {
+	if report := m.damageReport.Load(); report != nil && m.Scheduler.Now().Sub(report.time).Abs() < damageReportLifetime {
+		return report.objectName
+	}
+	return ""
+}

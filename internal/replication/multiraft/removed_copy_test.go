@@ -1,0 +1,265 @@
+package multiraft_test
+
+import (
+	"log/slog"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/operations/admin"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/platform/vfs"
+	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/replication/system"
+	"github.com/curlew-grid/tierkv/internal/routing/importapi"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
+)
+
+var withoutErrorLogs = nodetest.Options{LogLevel: slog.LevelError + 1}
+
+func (c testCluster) moveReplica(source, target keyspace.NodeID) error {
+	return admin.MoveReplica(c.Router, leftID, source, target, c.GetDeadline())
+}
+
+// moveWhileDown leaves holder down.
+func (c testCluster) moveWhileDown(holder, target *nodetest.Member) {
+	holderID := holder.GetNodeID()
+	c.KillNode(holder)
+	c.RequireNoError(c.moveReplica(holderID, target.GetNodeID()))
+}
+
+func (c testCluster) hasUncheckedCopies(member *nodetest.Member) bool {
+	hasCopies, err := router.CallNode(c.Router, nodeapi.HasUncheckedCopies, member.GetNodeID(), kv.Empty{}, c.GetDeadline())
+	c.RequireNoError(err)
+	return hasCopies
+}
+
+func (c testCluster) hasProblem(code string) bool {
+	return slices.ContainsFunc(c.GetStatus().ListProblems(), func(problem admin.Problem) bool { return problem.Code == code })
+}
+
+func (c testCluster) importAboveDeletedKeys(rows map[string]string) {
+	client := importapi.Client{Router: c.Router, Deadline: c.GetDeadline()}
+	c.RequireNoError(client.RunImport(importapi.Options{AllowsDeletedKeys: true}, importapi.NewMemoryInput(1, rows, 100)))
+	c.ExpectImported(rows)
+}
+
+// requireRebuilt fails unless all keys are in the bucket after a minute, and holder keeps no copy for them.
+func (c testCluster) requireRebuilt(holder *nodetest.Member) {
+	c.t.Helper()
+	c.Sleep(time.Minute)
+	c.EvictAll()
+	c.RequireContents()
+	if getLocalState(holder, leftID) == nil && c.hasUncheckedCopies(holder) || c.hasProblem("last_copies_kept") || c.hasProblem("exports_kept") {
+		c.t.Fatalf("the node has unchecked copies, or the problems %v name some, expected none", c.GetStatus().ListProblems())
+	}
+}
+
+func TestRemovedReplicaRebuildsLostObject(t *testing.T) {
+	for name, change := range map[string]func(testCluster){
+		"no change": func(testCluster) {},
+		"writes and deletions": func(c testCluster) {
+			c.PutValue("later", "e")
+			c.DeleteKeys("f")
+			c.DeleteRange(keyspace.NewPrefixSpan("g"))
+			c.EvictAll()
+		},
+		"split": func(c testCluster) { c.SplitAt("g") },
+		"deletion and merge": func(c testCluster) {
+			c.SplitAt("g")
+			c.DeleteRange(keyspace.NewPrefixSpan("f"))
+			c.MergeAt("g")
+		},
+		"import": func(c testCluster) {
+			c.DeleteRange(keyspace.NewPrefixSpan("f"))
+			c.importAboveDeletedKeys(map[string]string{"f": "imported"})
+		},
+		"collections": func(c testCluster) {
+			c.CollectGarbage()
+			c.CollectGarbage()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, withoutErrorLogs, func(c testCluster) {
+				holder, target := c.loseObjectOfOneHolder()
+				c.moveWhileDown(holder, target)
+				change(c)
+				c.StartNode(holder)
+				c.requireRebuilt(holder)
+			})
+		})
+	}
+}
+
+func TestRemovedReplicaRebuildsLostObjectOfSnapshot(t *testing.T) {
+	runCluster(t, withoutErrorLogs, func(c testCluster) {
+		c.uploadGeneration(func() { c.PutValue("uploaded", "e", "f", "g") })
+		expected := c.CreateSnapshot("before")
+		holder, target := c.leaveOneHolder()
+		c.deleteNewestObject()
+		c.PutValue("later", "f")
+		c.TierAll()
+		c.moveWhileDown(holder, target)
+		c.StartNode(holder)
+		c.requireRebuilt(holder)
+		c.RequireSnapshot("before", expected)
+	})
+}
+
+func TestRemovedCopySurvivesOutageAndPowerLoss(t *testing.T) {
+	runCluster(t, withoutErrorLogs, func(c testCluster) {
+		holder, target := c.loseObjectOfOneHolder()
+		c.moveWhileDown(holder, target)
+		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		c.StartNode(holder)
+		c.Sleep(quietPeriod)
+		if getLocalState(holder, leftID) != nil || !c.hasUncheckedCopies(holder) {
+			t.Fatal("the node has its replica or no unchecked copy, expected only the copy")
+		}
+		c.CutPower(holder)
+		c.StartNode(holder)
+		c.Sleep(quietPeriod)
+		// The copy does not block a new replica of its keys.
+		c.RequireNoError(c.moveReplica(target.GetNodeID(), holder.GetNodeID()))
+		c.Bucket.SetFaults(objstore.Faults{})
+		c.requireRebuilt(holder)
+	})
+}
+
+func TestDecommissionWaitsForRemovedCopy(t *testing.T) {
+	runCluster(t, withoutErrorLogs, func(c testCluster) {
+		holder, target := c.loseObjectOfOneHolder()
+		holderID := holder.GetNodeID()
+		c.moveWhileDown(holder, target)
+		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		c.StartNode(holder)
+		c.RequireNoError(admin.SetNodeState(c.Router, []keyspace.NodeID{holderID}, system.NodeDecommissioning, c.GetDeadline()))
+		if c.Sleep(time.Minute); c.ReadSystemState().IsDecommissioned(holderID) {
+			t.Fatal("the node is decommissioned, expected it to wait for the bucket")
+		}
+		c.Bucket.SetFaults(objstore.Faults{})
+		c.WaitUntil("the node is decommissioned", func() bool { return c.ReadSystemState().IsDecommissioned(holderID) })
+		c.RequireContents()
+	})
+}
+
+// The returning voter cannot keep its tables below the snapshot's, since generations between them are evicted.
+func TestReplicaThatSnapshotReplacesRebuildsLostObject(t *testing.T) {
+	for name, isMerged := range map[string]bool{"same range": false, "absorbed range": true} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, nodetest.Options{LogLevel: slog.LevelError + 1, Tuning: shortLog}, func(c testCluster) {
+				if isMerged {
+					c.SplitAt(boundary)
+				}
+				holder := c.findFollower()
+				c.uploadGeneration(func() { c.PutValue("uploaded", "p", "q") })
+				c.evictOnOtherNodes(holder)
+				c.Sleep(quietPeriod)
+				c.deleteNewestObject()
+				restoreMessages := c.cutReplicaAt(holder, isCommitMerge)
+				if isMerged {
+					c.MergeAt(boundary)
+				}
+				c.KillNode(holder)
+				restoreMessages()
+				for range 2 {
+					c.PutValue("later", "o", "r")
+					c.TierAll()
+				}
+				c.evictOnOtherNodes(holder)
+				c.Sleep(quietPeriod)
+				c.StartNode(holder)
+				c.requireRebuilt(holder)
+			})
+		})
+	}
+}
+
+func TestMoveAfterImportRebuildsLostObject(t *testing.T) {
+	runCluster(t, withoutErrorLogs, func(c testCluster) {
+		c.uploadGeneration(func() {
+			c.PutValue("uploaded", "e", "f", "g")
+			c.DeleteRange(keyspace.NewPrefixSpan("f"))
+		})
+		c.importAboveDeletedKeys(map[string]string{"f": "imported"})
+		holder, target := c.leaveOneHolder()
+		c.deleteNewestObject()
+		c.RequireNoError(c.moveReplica(holder.GetNodeID(), target.GetNodeID()))
+		// Only a rebuild before the move's end survives this.
+		c.KillNode(holder)
+		c.RequireContents()
+		c.StartNode(holder)
+	})
+}
+
+// losePartlyEvictedTable leaves holder with the last copies of "f" and "g", but not of the older keys of their lost table.
+func (c testCluster) losePartlyEvictedTable() (holder, target *nodetest.Member, restoreObject func()) {
+	c.EvictAll()
+	c.uploadGeneration(func() { c.PutValue("new", "f", "g") })
+	c.CompactSpan(keyspace.UserSpan)
+	holder, target = c.leaveOneHolder()
+	name, content := c.deleteNewestObject()
+	return holder, target, func() { c.Bucket.SetObject(name, content) }
+}
+
+func TestMoveWaitsForLostObjectWithPartialCopies(t *testing.T) {
+	runCluster(t, withoutErrorLogs, func(c testCluster) {
+		holder, target, restoreObject := c.losePartlyEvictedTable()
+		request := nodeapi.ChangeReplicasRequest{RangeID: leftID, Nodes: c.planMove(leftKey, holder.GetNodeID(), target.GetNodeID())}
+		if _, err := router.CallRange(c.Router, nodeapi.ChangeReplicas, leftKey, request, c.Now().Add(quietPeriod)); err == nil || !c.hasProblem("last_copies_kept") {
+			t.Fatalf("the move ended with %v and the problems %v, expected an error and last_copies_kept", err, c.GetStatus().ListProblems())
+		}
+		restoreObject()
+		c.RequireNoError(c.changeReplicas(leftKey, request.Nodes))
+		c.requireRebuilt(holder)
+	})
+}
+
+func TestRemovedReplicaExportsPartialCopies(t *testing.T) {
+	runCluster(t, withoutErrorLogs, func(c testCluster) {
+		holder, target, restoreObject := c.losePartlyEvictedTable()
+		c.moveWhileDown(holder, target)
+		c.DeleteRange(keyspace.NewPrefixSpan("g"))
+		c.StartNode(holder)
+		c.Sleep(time.Minute)
+		names, err := holder.Disk.ListDirectory(multiraft.LostWritesDirectory)
+		if c.RequireNoError(err); len(names) != 1 || !strings.HasPrefix(names[0], "object-") {
+			t.Fatalf("the exports are %q, expected one of an object", names)
+		}
+		lines, err := vfs.ReadFile(holder.Disk, path.Join(multiraft.LostWritesDirectory, names[0]))
+		if expected := `{"key_hex":"66","value_hex":"6e6577"}` + "\n"; err != nil || string(lines) != expected {
+			t.Fatalf("the export is %q (error: %v), expected %q", lines, err, expected)
+		}
+		if !c.hasProblem("last_copies_kept") || !c.hasProblem("exports_kept") || c.hasUncheckedCopies(holder) {
+			t.Fatalf("the problems are %v, expected last_copies_kept and exports_kept, and no delay of a decommission", c.GetStatus().ListProblems())
+		}
+		restoreObject()
+		c.WaitUntil("the copy is deleted", func() bool { return !c.hasProblem("last_copies_kept") })
+	})
+}
+
+func TestRemovedCopyLeavesFullDiskInOutage(t *testing.T) {
+	runCluster(t, withoutErrorLogs, func(c testCluster) {
+		c.uploadGeneration(func() { c.putUntilFailure("c/", smallDiskLimit) })
+		holder, target := c.leaveOneHolder()
+		c.moveWhileDown(holder, target)
+		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		c.StartNode(holder)
+		if c.Sleep(quietPeriod); holder.GetHost().GetNodeLoad().DiskBytes < smallDiskLimit {
+			t.Fatalf("the node uses %d bytes, expected its copy of at least %d", holder.GetHost().GetNodeLoad().DiskBytes, smallDiskLimit)
+		}
+		holder.DiskLimit = smallDiskLimit
+		c.restartNode(holder)
+		c.Sleep(quietPeriod)
+		if load := holder.GetHost().GetNodeLoad(); load.DiskBytes > smallDiskLimit || c.hasUncheckedCopies(holder) {
+			t.Fatalf("the node uses %d bytes, expected at most %d and no copy", load.DiskBytes, smallDiskLimit)
+		}
+		c.Bucket.SetFaults(objstore.Faults{})
+	})
+}
