@@ -126,10 +126,14 @@ func (c *collector) detectVersioning(newest manifest.ObjectID) bool {
 
 // publishFindings stores in the system state what status and the alerts must show until the next cycle.
 func (c *collector) publishFindings(report Report) error {
-	current := system.BucketFindings{
+	current, previous := system.BucketFindings{
 		LostObjectCount: report.LostObjects, FirstLostObject: report.FirstLostObject, IsVersioned: report.IsVersioned,
+	}, c.getSystemState().BucketFindings
+	// The ranges that did not answer may still reference the lost objects of the previous cycle.
+	if report.UnavailableSpans > 0 && previous.LostObjectCount > current.LostObjectCount {
+		current.LostObjectCount, current.FirstLostObject = previous.LostObjectCount, previous.FirstLostObject
 	}
-	if current == c.getSystemState().BucketFindings {
+	if current == previous {
 		return nil
 	}
 	command := &rangestate.Command{System: &system.Command{SetBucketFindings: &current}}

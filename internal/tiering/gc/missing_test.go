@@ -171,3 +171,22 @@ func hasHotData(c *nodetest.Cluster) bool {
 		return slices.ContainsFunc(member.GetHost().ListReplicas(), func(replica nodeapi.ReplicaStatus) bool { return replica.HotBytes > 0 })
 	})
 }
+
+func TestCycleThatMissesRangeKeepsItsLostObjects(t *testing.T) {
+	options := nodetest.Options{NodeCount: 5, Settings: []string{"auto_balance=false"}, LogLevel: slog.LevelError + 1}
+	nodetest.Run(t, options, func(c *nodetest.Cluster) {
+		c.PutValue("value", "k")
+		c.EvictAll()
+		deleteTable(c, c.GetManifest().Runs[0][0].Table)
+		requireLostCount(t, c, 1)
+		reconnect := c.CutOffLastRange()
+		if report := c.CollectGarbage(); report.UnavailableSpans != 1 || c.ReadSystemState().BucketFindings.LostObjectCount != 1 {
+			t.Fatalf("the report is %+v and the findings %+v, expected one unavailable span and one lost object", report, c.ReadSystemState().BucketFindings)
+		}
+		reconnect()
+		c.DeleteRange(keyspace.UserSpan)
+		if requireLostCount(t, c, 0); c.ReadSystemState().BucketFindings.LostObjectCount != 0 {
+			t.Fatalf("the findings are %+v after a complete cycle, expected no lost object", c.ReadSystemState().BucketFindings)
+		}
+	})
+}
