@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
+	"github.com/curlew-grid/tierkv/internal/operations/recovery"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/storage/overflow"
 	"github.com/curlew-grid/tierkv/internal/tiering/gc"
@@ -52,6 +53,37 @@ func TestCopyKeepsObjectsOfStoppedCluster(t *testing.T) {
 		c.RequireNoError(admin.WaitUntilReady(c.Router, len(c.Nodes), c.GetDeadline()))
 		c.RequireIntact()
 	})
+}
+
+func TestCopyKeepsRecoveryPointsOfStoppedCluster(t *testing.T) {
+	for _, isUnpinned := range []bool{false, true} {
+		runWithData(t, func(c *nodetest.Cluster) {
+			c.TierAll()
+			pointID, expected := c.CollectGarbage().PointID, c.CopyExpected()
+			c.DeleteKeys("hot")
+			ownerName := getOwnerName(c)
+			copied := eraseInCopy(c, nodetest.CopyOptions{})
+			if isUnpinned {
+				c.RequireNoError(gc.UnpinObjects(copied.Router, c.GetDeadline()))
+			}
+			copied.CollectGarbage()
+			if summaries := c.Bucket.ListObjects("recovery-points/" + copied.ReadSystemState().ClusterID.String()); isUnpinned {
+				if len(summaries) != 1 {
+					t.Errorf("the bucket has the summaries %v after the unpin, expected one", summaries)
+				}
+				return
+			}
+			killNodes(copied, copied.Nodes...)
+			for _, object := range slices.Concat(c.Bucket.ListObjects(ownerName), c.Bucket.ListObjects("nodes/")) {
+				c.RequireNoError(c.Bucket.Delete([]string{object.Name}, c.GetDeadline()))
+			}
+			startNodes(c, c.Nodes...)
+			c.RequireNoError(admin.WaitUntilReady(c.Router, len(c.Nodes), c.GetDeadline()))
+			c.RequireNoError(recovery.Client{Router: c.Router, Deadline: c.GetDeadline()}.RecoverSpan(keyspace.UserSpan, pointID))
+			c.RevertExpected(keyspace.UserSpan, expected)
+			c.RequireIntact()
+		})
+	}
 }
 
 func TestMovedClusterCollectsNewObjectsAndUnpinnedOnes(t *testing.T) {

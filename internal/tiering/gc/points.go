@@ -152,7 +152,9 @@ func (c *collector) publishPoint(
 	if err != nil {
 		return nil, err
 	}
-	err = c.points.DeleteDropped(names, slices.Concat(found.lastCopies, state.Recovery.Points))
+	// The original of a pinned cluster still lists its points, whose data objects are pinned too.
+	pinned := recoverypoint.SelectPointsUpTo(state, names, state.PinnedEpoch)
+	err = c.points.DeleteDropped(names, slices.Concat(pinned, found.lastCopies, state.Recovery.Points))
 	if objstore.IsPartialDelete(err) {
 		// The publication record already hides the dropped points, so their data objects may be deleted.
 		found.pointDeletionErr, err = fmt.Errorf("delete the dropped recovery points: %w", err), nil

@@ -116,6 +116,19 @@ func (s Store) ListObjectNames(state *system.State) (names []string, _ error) {
 	return names, nil
 }
 
+// SelectPointsUpTo returns the identities of the points with IDs up to lastID whose summaries are in names, from ListObjectNames.
+func SelectPointsUpTo(state *system.State, names []string, lastID keyspace.GCEpoch) (points []system.RecoveryPoint) {
+	for _, clusterID := range state.ListObjectClusters() {
+		for _, name := range names {
+			point := system.RecoveryPoint{ClusterID: clusterID}
+			if _, err := fmt.Sscanf(name, getSummaryPrefix(clusterID)+"%d-%x", &point.ID, &point.Nonce); err == nil && point.ID <= lastID {
+				points = append(points, point)
+			}
+		}
+	}
+	return points
+}
+
 // DeleteDropped deletes those of names, from ListObjectNames, that belong to none of the kept points.
 func (s Store) DeleteDropped(names []string, kept []system.RecoveryPoint) error {
 	isKept := map[string]bool{}
