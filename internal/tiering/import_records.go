@@ -35,7 +35,11 @@ func (i *importer) serveChangeRecord(target nodeapi.RangeTarget, request importa
 	} else if err := checkPrefix(change.Record.Prefix, request.Span); err != nil {
 		return 0, err
 	}
-	change.Record.UserName = findUserName(state.Users, target.Authorization)
+	// A restored record stays with its user, since the records of all users need not fit in the limit of the restoring one.
+	userName := findUserName(state.Users, target.Authorization)
+	if !state.Restore.IsActive() || !isClusterAdmin(state.Users, userName) {
+		change.Record.UserName = userName
+	}
 	// After a refusal at apply, the next attempt gets its cause here.
 	if _, err := state.Imports.ApplyChange(change); errors.Is(err, importmeta.ErrSuperseded) {
 		return 0, kv.NewError(kv.StatusConditionFailed, "%v", err)
@@ -48,6 +52,12 @@ func (i *importer) serveChangeRecord(target nodeapi.RangeTarget, request importa
 	}
 	i.Host.SetSystemState(result.State.System)
 	return result.State.System.Imports.Sequence, nil
+}
+
+// isClusterAdmin takes a result of findUserName.
+func isClusterAdmin(users access.Users, userName string) bool {
+	user, _ := users.Find(userName)
+	return userName == "" || userName == access.RootUser || access.NewPrincipal(user).AuthorizeClusterAdmin() == nil
 }
 
 func findUserName(users access.Users, authorization *kv.Authorization) string {

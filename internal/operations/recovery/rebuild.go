@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/cluster/ownership"
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
@@ -57,7 +58,7 @@ func (s *service) checkState(state *system.State) error {
 	return nil
 }
 
-func (s *service) serveApplyFence(request fenceRequest) (kv.Empty, error) {
+func (s *service) serveApplyFence(caller nodeapi.RangeTarget, request fenceRequest) (kv.Empty, error) {
 	state := &request.State
 	if err := s.checkState(state); err != nil {
 		return kv.Empty{}, err
@@ -77,6 +78,8 @@ func (s *service) serveApplyFence(request fenceRequest) (kv.Empty, error) {
 	s.installMutex.Lock()
 	defer s.installMutex.Unlock()
 	if _, err := s.checkSurvey(&request); err != nil {
+		return kv.Empty{}, err
+	} else if err := caller.Reauthorize(); err != nil {
 		return kv.Empty{}, err
 	}
 	s.Host.SetSystemState(state)
@@ -109,9 +112,14 @@ func (s *service) newRangeState(
 	})
 }
 
-// installRange waits until the local replicas that overlap state are destroyed, as long as isCurrent holds.
-func (s *service) installRange(state *rangestate.State, position consensus.Position, horizon kv.DeduplicationTime, isCurrent func() bool) error {
+// installRange waits until the local replicas that overlap state are destroyed, as long as isCurrent holds and caller has its rights.
+func (s *service) installRange(
+	caller nodeapi.RangeTarget, state *rangestate.State, position consensus.Position, horizon kv.DeduplicationTime, isCurrent func() bool,
+) error {
 	for deadline := s.getDeadline(); ; s.Scheduler.Sleep(installRetryInterval) {
+		if err := caller.Reauthorize(); err != nil {
+			return err
+		}
 		err := errSuperseded
 		if s.installMutex.Lock(); isCurrent() {
 			err = s.options.Replicas.InstallRange(state, position, horizon)
@@ -124,7 +132,7 @@ func (s *service) installRange(state *rangestate.State, position consensus.Posit
 }
 
 // serveCreateSystemRange returns once the new history has stored a token, which is foreign to the lost one (I14).
-func (s *service) serveCreateSystemRange(request fenceRequest) (_ kv.Empty, err error) {
+func (s *service) serveCreateSystemRange(caller nodeapi.RangeTarget, request fenceRequest) (_ kv.Empty, err error) {
 	rebuilt := &request.State
 	if err := s.checkState(rebuilt); err != nil {
 		return kv.Empty{}, err
@@ -146,13 +154,13 @@ func (s *service) serveCreateSystemRange(request fenceRequest) (_ kv.Empty, err 
 	state.System, state.Descriptor.ConfigVersion = rebuilt, keyspace.ConfigVersion(counter)
 	position := consensus.Position{Index: keyspace.LogIndex(counter), Term: keyspace.Term(rebuildCount) << replica.TermTimeBits}
 	isCurrent := func() bool { return s.Host.GetSystemState().CountRebuilds() == rebuildCount }
-	if err := s.installRange(state, position, 0, isCurrent); err != nil {
+	if err := s.installRange(caller, state, position, 0, isCurrent); err != nil {
 		return kv.Empty{}, err
 	}
 	return kv.Empty{}, s.options.RenewOwnership(s.getDeadline())
 }
 
-func (s *service) serveCreateRange(request createRequest) (kv.Empty, error) {
+func (s *service) serveCreateRange(caller nodeapi.RangeTarget, request createRequest) (kv.Empty, error) {
 	if len(request.Pieces) == 0 || request.ID <= keyspace.FirstUserRangeID || !request.Pin.IsForRanges ||
 		!keyspace.UserSpan.ContainsSpan(getGroupSpan(request.Pieces)) {
 		return kv.Empty{}, kv.NewError(kv.StatusInvalid, "cannot create range %d from %d pieces with pin %+v",
@@ -182,7 +190,7 @@ func (s *service) serveCreateRange(request createRequest) (kv.Empty, error) {
 	// Until now every cycle has kept all objects of these keys, since no range has answered for them.
 	state.GCEpoch = s.Host.GetSystemState().GCEpoch
 	isCurrent := func() bool { return s.Host.GetSystemState().Recovery.Pin == request.Pin }
-	return kv.Empty{}, s.installRange(state, replica.InitialPosition, horizon, isCurrent)
+	return kv.Empty{}, s.installRange(caller, state, replica.InitialPosition, horizon, isCurrent)
 }
 
 // fetchPiece tries each of the piece's sources, and returns the first one's error if all fail.

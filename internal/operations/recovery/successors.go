@@ -7,6 +7,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/cluster/ownership"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 )
 
 func (s *service) serveCheckSource(source keyspace.ClusterID) (kv.Empty, error) {
@@ -18,8 +19,11 @@ func (s *service) serveCheckSource(source keyspace.ClusterID) (kv.Empty, error) 
 	})
 }
 
-func (s *service) serveFenceSource(source keyspace.ClusterID) (kv.Empty, error) {
+func (s *service) serveFenceSource(caller nodeapi.RangeTarget, source keyspace.ClusterID) (kv.Empty, error) {
 	return kv.Empty{}, s.followSuccessors(source, func(id keyspace.ClusterID) (keyspace.ClusterID, error) {
+		if err := caller.Reauthorize(); err != nil {
+			return keyspace.ClusterID{}, err
+		}
 		return ownership.FenceCluster(s.Objects, id, s.ClusterID, s.getDeadline())
 	})
 }

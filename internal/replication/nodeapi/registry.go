@@ -60,6 +60,11 @@ func RegisterNodeMethod[Request, Response any](r *Registry, method kv.Method[Req
 	r.handlers[methodKey{kv.KindNodeMethod, method.Name}] = newHandler(method, func(_ RangeTarget, request Request) (Response, error) { return handle(request) })
 }
 
+// RegisterCallerMethod is RegisterNodeMethod for a handler that waits, and must then check its caller's rights again.
+func RegisterCallerMethod[Request, Response any](r *Registry, method kv.Method[Request, Response], handle func(RangeTarget, Request) (Response, error)) {
+	r.handlers[methodKey{kv.KindNodeMethod, method.Name}] = newHandler(method, handle)
+}
+
 func newHandler[Request, Response any](method kv.Method[Request, Response], handle func(RangeTarget, Request) (Response, error)) MethodHandler {
 	return func(target RangeTarget, data []byte) ([]byte, error) {
 		var request Request
