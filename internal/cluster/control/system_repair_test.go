@@ -9,6 +9,8 @@ import (
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
 
 func listSystemNodes(c *nodetest.Cluster) []keyspace.NodeID {
@@ -37,10 +39,16 @@ func testSystemRepair(t *testing.T, isCut bool) {
 		var lost, receiver *nodetest.Member
 		for _, member := range members {
 			for _, other := range c.Nodes {
-				if member != leader && member.Zone == other.Zone && isFree(other) {
+				if (member != leader || lost == nil) && member.Zone == other.Zone && isFree(other) {
 					lost, receiver = member, other
 				}
 			}
+		}
+		if lost == leader {
+			successor := members[slices.IndexFunc(members, func(member *nodetest.Member) bool { return member != lost })]
+			_, err := router.CallRange(c.Router, nodeapi.TransferLeadership, keyspace.SystemKey, nodeapi.TransferRequest{NodeID: successor.GetNodeID()}, c.GetDeadline())
+			c.RequireNoError(err)
+			c.Sleep(10 * time.Second)
 		}
 		lostID, receiverID := lost.GetNodeID(), receiver.GetNodeID()
 		if !isCut {

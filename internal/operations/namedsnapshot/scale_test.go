@@ -25,7 +25,9 @@ func TestSnapshotDuringBoundaryChangesWithANodeDown(t *testing.T) {
 		}
 		c.SplitAt(boundaries...)
 		c.PutValue("value", keys...)
-		c.KillNode(c.Nodes[len(c.Nodes)-1])
+		// A node of all ranges would block every merge.
+		firstNodeIDs := c.ListRanges()[1].Descriptor.ListNodes()
+		c.KillNode(c.Nodes[max(slices.IndexFunc(c.Nodes, func(member *nodetest.Member) bool { return !slices.Contains(firstNodeIDs, member.GetNodeID()) }), 0)])
 		isCreated, mergeCount := false, 0
 		for index := range 10 {
 			c.Go(func() {

@@ -82,7 +82,8 @@ func TestWritesAfterCommittedSealOfTheTailAreKept(t *testing.T) {
 		status, _ := c.Nodes[0].GetHost().GetReplica(rangeID)
 		c.Nodes[0].GetHost().Propose(rangeID, &rangestate.Command{Seal: &rangestate.Seal{Generation: status.State.OpenGeneration}})
 		written := sched.NewFuture[kv.Empty](c)
-		c.Go(func() {
+		// Appends of the same instant can be reordered, and the filter would drop the survivor's rejection.
+		c.GoAfter(time.Millisecond, func() {
 			c.PutValue("new", "z")
 			written.Resolve(kv.Empty{}, nil)
 		})
