@@ -45,6 +45,7 @@ type snapshotRepairRecord struct {
 type snapshotPart struct {
 	Manifest       manifest.Manifest   `cbor:"1,keyasint"`
 	NextGeneration keyspace.Generation `cbor:"2,keyasint"`
+	ID             snapshotmeta.ID     `cbor:"3,keyasint"`
 }
 
 // rewindState returns state as if only the snapshot's writes were uploaded. It fails unless no range deletion can have
@@ -60,8 +61,10 @@ func (p *snapshotPart) rewindState(state *rangestate.State, damaged manifest.Ref
 	if !isIntact && (len(state.ListForgottenSpans(damaged.Span)) > 0 || state.Import.HoldsAnyKey(damaged.Span) || state.RecoveredSpans.OverlapsSpan(damaged.Span, 0)) {
 		return nil, fmt.Errorf("a range deletion may have removed hot copies of %s since the snapshot", damaged.Span)
 	}
-	if state.OpenGeneration < p.NextGeneration || !state.Descriptor.Span.ContainsSpan(damaged.Span) {
-		return nil, fmt.Errorf("the replica precedes the snapshot, or does not hold all of %s", damaged.Span)
+	if !slices.Contains(state.BarrierIDs, p.ID) {
+		return nil, errors.New("the replica does not record the snapshot's barrier, so its hot copies may be those of other writes")
+	} else if !state.Descriptor.Span.ContainsSpan(damaged.Span) {
+		return nil, fmt.Errorf("the replica does not hold all of %s", damaged.Span)
 	}
 	rewound := *state
 	rewound.Manifest, rewound.OpenGeneration, rewound.Pending = p.Manifest, p.NextGeneration, nil
@@ -143,7 +146,7 @@ func (r *snapshotRepairer) repairSpan(state *rangestate.State, request snapshotR
 		if err != nil {
 			return err
 		}
-		part := &snapshotPart{content.Manifest.Clip(span), entry.NextGeneration}
+		part := &snapshotPart{content.Manifest.Clip(span), entry.NextGeneration, snapshot.ID}
 		for _, damaged := range slices.Collect(part.Manifest.ListReferences()) {
 			if damaged.Table != request.Reference.Table {
 				continue

@@ -101,3 +101,36 @@ func TestRetentionRulesOfSnapshotsRemoveNothingUntilResumed(t *testing.T) {
 		restored.RequireContents()
 	})
 }
+
+// The restored range reuses the generations of the snapshot, both of a table that it has too and of one that it lacks.
+func TestSnapshotOfAbandonedHistoryIsNotRebuiltFromOtherWrites(t *testing.T) {
+	for name, isTableShared := range map[string]bool{"shared table": true, "abandoned table": false} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.Run(t, newRangeOptions(3), func(c *nodetest.Cluster) {
+				c.PutValue("shared", "a", "z")
+				publishAll(c)
+				lost := c.GetManifest().Runs[0][0].Table
+				restored := c.CopyCluster(nodetest.CopyOptions{KeepsAddresses: true})
+				c.PutValue("billed", "m", "n")
+				expected := c.CreateSnapshot("bill")
+				if !isTableShared {
+					lost = c.GetManifest().Runs[0][0].Table
+				}
+				returnToSnapshots(c, restored)
+				c.WaitUntil("the snapshot is adopted", func() bool { return len(restored.ReadSystemState().Snapshots.Published) == 1 })
+				restored.PutValue("later", "m", "o")
+				restored.TierAll()
+				name := lost.Object.GetName(restored.ReadSystemState().ClusterID)
+				content, err := c.Bucket.Get(name, 0, -1, c.GetDeadline())
+				c.RequireNoError(err)
+				c.Bucket.SetObject(name, nil)
+				if report := restored.CollectGarbage(); report.LostObjects != 1 {
+					t.Errorf("the report is %+v, expected the snapshot's object as lost", report)
+				}
+				c.Bucket.SetObject(name, content)
+				restored.RequireSnapshot("bill", expected)
+				restored.RequireContents()
+			})
+		})
+	}
+}

@@ -21,7 +21,12 @@ type SnapshotBarrier struct {
 	ID snapshotmeta.ID `cbor:"1,keyasint"`
 	// SystemVersion is that of the system state in which the attempt began.
 	SystemVersion system.Version `cbor:"2,keyasint"`
+	// IsRecorded adds ID to State.BarrierIDs.
+	IsRecorded bool `cbor:"3,keyasint,omitempty" since:"5"`
 }
+
+// maxBarrierIDCount bounds State.BarrierIDs. The objects of an older snapshot are not rebuilt from hot copies.
+const maxBarrierIDCount = 32
 
 // ReleaseSnapshot clears State.Snapshot if that belongs to ID.
 type ReleaseSnapshot struct {
@@ -72,7 +77,20 @@ func (s *State) applySnapshotBarrier(barrier *SnapshotBarrier) error {
 		return errors.New("the system range, or a range with a merge or restore in progress, cannot be part of a snapshot")
 	}
 	s.Snapshot = &SnapshotState{Barrier: *barrier, PendingGeneration: s.OpenGeneration, NextGeneration: s.OpenGeneration + 1, FeedEpoch: s.Feeds.GetEpoch()}
+	if barrier.IsRecorded {
+		s.BarrierIDs = append(slices.Clone(s.BarrierIDs[max(len(s.BarrierIDs)+1-maxBarrierIDCount, 0):]), barrier.ID)
+	}
 	return s.applySeal(&Seal{Generation: s.OpenGeneration})
+}
+
+// mergeBarrierIDs keeps the barriers of both ranges, since a range that lacks one may have lost it in a rollback.
+func mergeBarrierIDs(left, right []snapshotmeta.ID) (merged []snapshotmeta.ID) {
+	for _, id := range left {
+		if slices.Contains(right, id) {
+			merged = append(merged, id)
+		}
+	}
+	return merged
 }
 
 func (s *State) applyReleaseSnapshot(release *ReleaseSnapshot) {

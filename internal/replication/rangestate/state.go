@@ -10,6 +10,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/codec"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/snapshotmeta"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/storage/deletion"
 	"github.com/curlew-grid/tierkv/internal/storage/manifest"
@@ -86,7 +87,10 @@ type State struct {
 	Feeds *FeedState `cbor:"60,keyasint,omitempty" since:"4"`
 	// Snapshot is set from SnapshotBarrier until ReleaseSnapshot. Such a range takes no part in a merge.
 	Snapshot *SnapshotState `cbor:"40,keyasint,omitempty" since:"4"`
-	Import   ImportState    `cbor:"50,keyasint,omitzero" since:"4"`
+	// BarrierIDs lists, oldest first, the last snapshots whose barriers the logs of all its keys have. A range that continues
+	// from an old copy of its disks reuses generations, so only this proves that its earlier ones are those of a snapshot.
+	BarrierIDs []snapshotmeta.ID `cbor:"41,keyasint,omitempty" since:"5"`
+	Import     ImportState       `cbor:"50,keyasint,omitzero" since:"4"`
 }
 
 // UnmarshalCBOR refuses unknown fields, in a checkpoint or a snapshot.
@@ -183,7 +187,7 @@ func Merge(left, right *State) *State {
 	merged.RecoveredSpans = deletion.Concatenate(left.RecoveredSpans, right.RecoveredSpans)
 	merged.RestoreFence = left.RestoreFence.SelectNewer(right.RestoreFence)
 	merged.LeaderZone, merged.LeaderZoneVersion = cmp.Or(left.LeaderZone, right.LeaderZone), max(left.LeaderZoneVersion, right.LeaderZoneVersion)
-	merged.Import = mergeImports(left, right)
+	merged.Import, merged.BarrierIDs = mergeImports(left, right), mergeBarrierIDs(left.BarrierIDs, right.BarrierIDs)
 	merged.Merge, merged.Erasures = MergeState{}, ErasureLog{}
 	return &merged
 }

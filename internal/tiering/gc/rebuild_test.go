@@ -196,6 +196,7 @@ func TestSnapshotIsRebuiltFromHotCopies(t *testing.T) {
 		"by a cycle":         {func(*nodetest.Cluster) {}, deleteTable, collect},
 		"before an eviction": {func(*nodetest.Cluster) {}, corruptTable, (*nodetest.Cluster).EvictAll},
 		"after a split":      {func(c *nodetest.Cluster) { c.SplitAt("c") }, deleteTable, collect},
+		"after a merge":      {func(c *nodetest.Cluster) { c.SplitAt("c"); c.MergeAt("c") }, deleteTable, collect},
 		"after a compaction": {func(c *nodetest.Cluster) { c.PutValue("again", "b"); c.TierAll(); c.CompactSpan(keyspace.UserSpan) }, deleteTable, collect},
 	} {
 		t.Run(name, func(t *testing.T) {
