@@ -62,6 +62,8 @@ func TestHeldUnverifiedCopiesCountAgainstBacklogLimit(t *testing.T) {
 				if response, duration := c.putUntilFailure("c/new", upgradeDiskLimit); response.Status != kv.StatusDiskLimit || duration > maxDuration {
 					t.Errorf("the puts ended with %q (%s) after %v, expected StatusDiskLimit within %v", response.Status, response.Message, duration, maxDuration)
 				}
+				// A node measures its backlog once a second.
+				c.Sleep(2 * time.Second)
 				for _, node := range c.GetStatus().Nodes {
 					if load := node.Load; load.IsAtDiskLimit && load.BacklogBytes < load.BacklogLimit {
 						t.Errorf("node %d refuses writes at a backlog of %d bytes, below its limit of %d", node.ID, load.BacklogBytes, load.BacklogLimit)
