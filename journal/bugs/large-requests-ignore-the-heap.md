@@ -25,6 +25,6 @@ A blocked feed stream keeps only its encoded response, and RESP drops its spare 
 
 **Also found.** A `BatchGet` that held 24 MiB in its overdraft excluded its own last read while the heap was above the target, and failed after 30 s. Overdrafts now only delay other large requests.
 
-**Cost.** At 128 MiB, 60 puts of 4 MiB take 32 to 49 s instead of 15. A plain put has no new work.
+**Cost.** At 128 MiB, 60 puts of 4 MiB take about 30 s instead of 15, and eight clients that write and read such values get half as many through. With a ceiling 8 MiB above the target, batches of 6 MB had been eight times slower. At 256 MiB, four loads of large values kept their rates, except refused gRPC batches (9 against 14). A plain put has no new work.
 
 **Tests.** `TestAllKindsOfRequestStayWithinMemoryLimit`, which now includes the executable's pages, those of `large_requests_test.go`, `TestPipelineHasNoSpareStepsWhileHeapIsAboveTarget`, `TestIdleCompactConnectionReturnsItsReadBuffer` and `TestLargeFeedResponseKeepsOnlyItsEncoding`.

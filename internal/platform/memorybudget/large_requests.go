@@ -12,6 +12,8 @@ const (
 	// The ceiling of the live heap lies ceilingPercent of the way from the target to the soft limit. The rest is for the
 	// copies that admitted requests have yet to make, and for garbage.
 	ceilingPercent = 25
+	// A small limit has minCeilingDistance instead, up to half of the way, so that one large request fits above the target.
+	minCeilingDistance = 16 << 20
 	// The interval between the large requests above the ceiling grows between these as the heap nears the soft limit.
 	minLargeRequestInterval, maxLargeRequestInterval = 200 * time.Millisecond, 2 * time.Second
 	// It is doubled for an account that has had one within priorityInterval, so that those that poll do not exclude those that refuse.
@@ -32,7 +34,8 @@ type largeRequestLimiter struct {
 
 // fitHeap takes the usedSize of the Budget at the measurement.
 func (l *largeRequestLimiter) fitHeap(softLimit, targetSize, liveSize, usedSize int64) {
-	ceiling := targetSize + (softLimit-targetSize)/100*ceilingPercent
+	distance := softLimit - targetSize
+	ceiling := targetSize + max(distance/100*ceilingPercent, min(minCeilingDistance, distance/2))
 	l.capacity.Store(ceiling - liveSize + usedSize)
 	excessPercent := min(max(liveSize-ceiling, 0)*100/(softLimit-ceiling), 100)
 	l.interval.Store(int64(minLargeRequestInterval) + int64(maxLargeRequestInterval-minLargeRequestInterval)/100*excessPercent)

@@ -7,7 +7,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 )
 
-// A soft limit of 100 MiB has a target of 55 MiB, a ceiling of 66 MiB and a largest capacity of 40 MiB.
+// A soft limit of 100 MiB has a target of 55 MiB, a ceiling of 71 MiB and a largest capacity of 40 MiB.
 const testSoftLimit, largeRequestSize = 100 << 20, 12 << 20
 
 func countLargeRequests(budget *Budget, interval time.Duration) (admittedCount int) {
@@ -24,7 +24,7 @@ func TestLargeRequestsOfEmptyAccountsAreBounded(t *testing.T) {
 		liveSize      int64
 		interval      time.Duration
 		expectedCount int
-	}{{10 << 20, 0, 4}, {40 << 20, 0, 2}, {100 << 20, 0, 1}, {100 << 20, time.Minute, 3}} {
+	}{{15 << 20, 0, 4}, {40 << 20, 0, 2}, {100 << 20, 0, 1}, {100 << 20, time.Minute, 3}} {
 		testcheck.RunInBubble(t, func(t *testing.T) {
 			budget := New(testSoftLimit)
 			budget.FitHeap(testSoftLimit, step.liveSize)

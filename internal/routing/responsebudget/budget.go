@@ -112,9 +112,10 @@ func (b *Budget) acquireShared(semaphore sharedSemaphore, count int64, deadline 
 	return isAcquired
 }
 
-// admitOverdraft reports whether the heap has room for the values of a largest batch, which exist only once.
+// admitOverdraft reports whether the heap has room for as many values again as a class holds, which exist only once.
+// The reads of further ones are large requests themselves.
 func (b *Budget) admitOverdraft(class class) bool {
-	return class == classSmall || b.overdraftAccount.TryAdmitLarge(kv.MaxBatchSize/responseCopyCount)
+	return class == classSmall || b.overdraftAccount.TryAdmitLarge(min(kv.MaxBatchSize, b.accountCapacity*2)/responseCopyCount)
 }
 
 func (b *Budget) tryAcquireOverdraft(class class) bool {
