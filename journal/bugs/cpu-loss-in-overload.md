@@ -1,4 +1,4 @@
-# A node that lost CPU time in an overload ended writes as unknown (fixed up to a loss of two thirds)
+# A node that lost CPU time in an overload ended writes as unknown (fixed in part)
 
 **Found by** the work on [load shedding](overload-loses-outcomes.md), which blamed the leader's limit and the router's prediction.
 
@@ -25,5 +25,12 @@ After other changes to the write path, larger samples showed two more causes:
 
 **What remains.** A write that is in flight at the loss may have only 5 s left. No sender can prevent that from being too little after a large enough loss.
 
-**Tests.** `TestCPULossInOverloadKeepsOutcomes`, which allows no unknown outcome with a half or a third of the CPU time, and `TestThrottleReopensAlthoughSlowDiskKeepsLatencyHigh`.
-`TestKnownIssueCPULossInOverloadLosesOutcomes` shows the remainder with a quarter, and fails above 1%.
+**A third is not safe either.** A later sample had unknown outcomes in 12 of 200 schedules, 3 to 282 each. Of eight that were traced, four had writes that were sent with 5 to 6 s left, and four had elections or transfers.
+Sending only with 6.5 s left gave 5 of 200, with up to 531. That was left out: it would also refuse the writes of an ordinary backlog after 3.5 s.
+With half of the CPU time, 2 of 200 schedules had 13 and 79. With a third, one of those two had a finding before the loss: at the start of the overload, a node compared its wait with reports that its stalled peers had not renewed.
+Discounting old reports would also blind a slow node, which reads them late, so that was not built.
+
+**Tests.** `TestCPULossInOverloadKeepsOutcomes`, which allows unknown outcomes in 1 of 5 schedules with half of the CPU time and in 4 of 20 with a third (with one schedule each, it failed for about one change in 14), and `TestThrottleReopensAlthoughSlowDiskKeepsLatencyHigh`.
+`TestKnownIssueCPULossInOverloadLosesOutcomes` shows the remainder with a quarter. Of 200 schedules, 52 had unknown outcomes: 3 to 979, and once 1,819.
+Most of those 1,819 were submitted before the loss, waited in the queue, and were then sent to nodes that had nearly stopped answering. The test's bound of 1,600 for the first such schedule therefore failed for about one change in 50.
+It now bounds the median of the first three by 1,200; the old throttle had at least 2,763 in every run.

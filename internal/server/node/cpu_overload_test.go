@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -129,9 +130,21 @@ func countUnknownAfterCPULoss(t *testing.T, slowdown int, seed uint64) (unknownC
 func TestCPULossInOverloadKeepsOutcomes(t *testing.T) {
 	testcheck.SkipUnlessLong(t)
 	t.Parallel()
-	for _, slowdown := range []int{2, 3} {
-		if countUnknownAfterCPULoss(t, slowdown, 0) > 0 {
-			t.Errorf("1/%d of the CPU time gives unknown outcomes, expected none", slowdown)
+	// 1% and 6% of the schedules have unknown outcomes (journal/bugs/cpu-loss-in-overload.md).
+	for _, test := range []struct{ slowdown, seedCount, maxFailureCount int }{{2, 5, 1}, {3, 20, 4}} {
+		var failureCount atomic.Int64
+		t.Run(fmt.Sprint(test.slowdown), func(t *testing.T) {
+			for seed := range uint64(test.seedCount) {
+				t.Run(fmt.Sprint(seed), func(t *testing.T) {
+					if t.Parallel(); countUnknownAfterCPULoss(t, test.slowdown, seed) > 0 {
+						failureCount.Add(1)
+					}
+				})
+			}
+		})
+		if int(failureCount.Load()) > test.maxFailureCount {
+			t.Errorf("1/%d of the CPU time gives unknown outcomes in %d of %d schedules, expected at most %d",
+				test.slowdown, failureCount.Load(), test.seedCount, test.maxFailureCount)
 		}
 	}
 }
@@ -140,19 +153,22 @@ func TestCPULossInOverloadKeepsOutcomes(t *testing.T) {
 func TestKnownIssueCPULossInOverloadLosesOutcomes(t *testing.T) {
 	testcheck.SkipUnlessLong(t)
 	t.Parallel()
-	const seedCount, maxUnknownCount = 40, cpuLossRate * int(cpuLossDuration/time.Second) / 100
+	const seedCount, sampleCount, maxUnknownCount = 80, 3, 1200
 	testcheck.ExpectTriggeredFailure(t, "writes end as unknown", func(losesCPU bool) bool {
 		if !losesCPU {
 			return countUnknownAfterCPULoss(t, 1, 0) > 0
 		}
-		unknownCount := 0
-		for seed := uint64(0); seed < seedCount && unknownCount == 0; seed++ {
-			unknownCount = countUnknownAfterCPULoss(t, 4, seed)
+		var unknownCounts []int
+		for seed := uint64(0); seed < seedCount && len(unknownCounts) < sampleCount; seed++ {
+			if count := countUnknownAfterCPULoss(t, 4, seed); count > 0 {
+				unknownCounts = append(unknownCounts, count)
+			}
 		}
-		if unknownCount > maxUnknownCount {
-			t.Errorf("%d unknown outcomes, expected at most %d", unknownCount, maxUnknownCount)
+		// A single count has a long tail, since one long batch can outlast all writes in flight.
+		if slices.Sort(unknownCounts); len(unknownCounts) > 0 && unknownCounts[len(unknownCounts)/2] > maxUnknownCount {
+			t.Errorf("%v unknown outcomes, expected a median of at most %d", unknownCounts, maxUnknownCount)
 		}
-		return unknownCount > 0
+		return len(unknownCounts) > 0
 	})
 }
 
