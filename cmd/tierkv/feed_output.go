@@ -109,10 +109,9 @@ func (o *feedOutput) finishLastLine(canTruncate bool) error {
 	offset := info.Size() - int64(len(line))
 	// After a power loss, ext4 can have zero bytes in place of the end of a file.
 	hasZeroBytes := bytes.HasSuffix(line, []byte{0})
-	if hasZeroBytes && len(bytes.Trim(line, "\x00 ")) == 0 {
-		line = []byte(`{"`)
-	}
-	if canTruncate && changeLinePattern.Match(line) && !json.Valid(line) {
+	// If they fill the line, they start where a write has ended, so findBatchStart removes no other line.
+	isZeroLine := hasZeroBytes && len(bytes.Trim(line, "\x00 ")) == 0
+	if canTruncate && (isZeroLine || changeLinePattern.Match(line) && !json.Valid(line)) {
 		// Any other size shows an edit, which may have removed the line that ended the batch before.
 		if hasZeroBytes || info.Size()%sectorSize == 0 {
 			offset = o.findBatchStart(line, offset)

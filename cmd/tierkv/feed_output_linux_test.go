@@ -138,7 +138,15 @@ func TestUnrecordedBatchIsRemovedAfterACutAtAnySector(t *testing.T) {
 func TestZeroBytesOfPowerLossAreRemovedWithTheirBatch(t *testing.T) {
 	batch, earlier := formatChangeLines(3, 2, 1), appendBatch(t, "", formatChangeLines(1, 2, 1))
 	expected := appendBatch(t, earlier, batch)
+	filtered := earlier[:strings.IndexByte(earlier, '\n')+1]
+	if actual := appendBatch(t, filtered+"\x00\x00", batch); actual != appendBatch(t, filtered, batch) {
+		t.Errorf("after %q and zero bytes the file has %q, expected that line and the batch", filtered, actual)
+	}
 	for size := len(earlier); size < len(expected); size++ {
+		// Neither a write nor a sector ends after a line inside a batch.
+		if size > len(earlier) && expected[size-1] == '\n' {
+			continue
+		}
 		if actual := appendBatch(t, expected[:size]+strings.Repeat("\x00", 100), batch); actual != expected {
 			t.Errorf("after %q and zero bytes the file has %q, expected %q", expected[:size], actual, expected)
 		}

@@ -89,6 +89,10 @@ func (s *kvService) SnapshotScan(ctx context.Context, request *tierkvv1.Snapshot
 	response, err := s.executeScan(ctx, request.GetScan(), s.newSnapshotExecutor(handle), func([]byte) bool { return true })
 	if err == nil {
 		response.SnapshotId = uint64(handle.Descriptor.ID)
+		// The next page would be outside the snapshot.
+		if request.GetScan().GetReverse() && keyspace.Key(response.GetResumeKey()) <= handle.Descriptor.GetSpan().Start {
+			response.ResumeKey = nil
+		}
 	}
 	return response, err
 }

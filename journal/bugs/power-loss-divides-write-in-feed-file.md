@@ -17,6 +17,6 @@ Lines of 0.4 have no marks, so only their partial line is removed. The cursor is
 
 **Tests.** `TestUnrecordedBatchIsRemovedAfterACutAtAnySector`, `TestRemovalOfABatchKeepsAllEarlierLines`, `TestAtomicBatchRefusesTheLastWriteOfAFullFeedFile`.
 
-A second test cut the power of a real ext4 file system. In 25 of 25 runs the file ended with zero bytes up to the end of a block, which the next run kept as a foreign line, so that `batch write --atomic` refused the writes on both sides. Such an end now counts as a partial line (`TestZeroBytesOfPowerLossAreRemovedWithTheirBatch`).
+A second test cut the power of a real ext4 file system. In 25 of 25 runs the file ended with zero bytes up to the end of a block, which the next run kept as a foreign line, so that `batch write --atomic` refused the writes on both sides. Such an end now counts as a partial line. A line of only zero bytes is removed by itself, since a first repair that also took the marked lines before it deleted a synced batch whose last line a filter had removed (`TestZeroBytesOfPowerLossAreRemovedWithTheirBatch`).
 
 It also deleted the last line of a synced batch from a cut file with `sed`. The next run then removed that whole batch, which its cursor had passed. Whole lines are now removed only if the file ends at a multiple of 512 bytes or with zero bytes (`TestEditOfCutFileRemovesNoEarlierBatch`). An edit still goes unnoticed in those two cases, so the manual says to edit a cut file only after the next run.

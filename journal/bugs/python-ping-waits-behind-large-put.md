@@ -18,4 +18,4 @@ gRPC 1.78 applies the shorter `keepalive_timeout_ms` only to TCP's acknowledgeme
 
 **Tests.** `test_large_messages_cross_slow_link` and `test_close_ends_a_replaced_bulk_channel` in python/tests/test_slow_link.py.
 
-A second test found that a feed with several endpoints never passed a large value. The next attempt took another endpoint's ordinary channel, and that stream's first response, a mere cursor, reset the choice. One flag now serves all endpoints, and only changes reset it. The test's client has all endpoints.
+A second test found that a feed with several endpoints never passed a large value. The next attempt took another endpoint's ordinary channel, and that stream's first response, a mere cursor, reset the choice. Only changes reset it now, so the feed passes after one failure on each endpoint. One flag for all endpoints was faster, but kept a feed on the second connection after a failover, where the next paused node cost 60 s instead of 6. The test's client has all endpoints.

@@ -110,10 +110,11 @@ def test_example_bills_the_same_after_compaction_collection_and_restart(tmp_path
         assert run_example(nodes, "direct", *bucket_flags.split()) == bill
 
 
-def test_reverse_scan_ends_at_the_key_that_equals_the_prefix(client):
-    keys = [b"reverse/", b"reverse/a", b"reverse/b"]
-    for key in keys:
-        client.put(key, bytes(2**21))
+@pytest.mark.parametrize(("key_count", "value_size"), [(3, 2**21), (10_000, 1)])
+def test_reverse_scan_ends_at_the_key_that_equals_the_prefix(client, key_count, value_size):
+    keys = [b"reverse/", *(b"reverse/%05d" % index for index in range(1, key_count))]
+    client.delete_prefix("reverse/")
+    client.batch_write(tierkv.Put(key, bytes(value_size)) for key in keys)
     client.create_snapshot("reverse", ttl=timedelta(hours=1), prefix="reverse/")
     actual = [key for key, _ in client.open_snapshot("reverse").scan(reverse=True)]
     client.delete_snapshot("reverse")

@@ -84,25 +84,28 @@ class Transport:
         It raises that error once attempts have failed for timeout seconds without a response.
         """
         attempts = None
-        # A stream has no deadline, so it takes a bulk channel only if a ping has timed out since the last response with data.
-        is_bulk = False
+        # A stream has no deadline, so it takes a bulk channel only where a ping has timed out since the last response with data.
+        slow_endpoints: set[Endpoint] = set()
         with fork_guard.track_call():
             if not self._has_compared_clusters:
                 self._call_until("BatchGet", pb.BatchGetRequest(), time.monotonic() + timeout, is_write=False)
             while True:
                 endpoint = self._select_endpoint(time.monotonic() + min(timeout, _MIN_ATTEMPT_SECONDS))
                 channel = endpoint.get_channel()
-                call_channel = endpoint.get_bulk_channel() if is_bulk else channel
+                call_channel = endpoint.get_bulk_channel() if endpoint in slow_endpoints else channel
                 start_call = call_channel.channel.unary_stream(f"/tierkv.v1.KV/{method}", response_deserializer=decode)
                 call = start_call(request.SerializeToString(), metadata=self._metadata)
                 try:
                     for response in call:
-                        attempts, is_bulk = None, is_bulk and not has_data(response)
+                        attempts = None
+                        if has_data(response):
+                            slow_endpoints.clear()
                         yield response
                     return
                 except grpc.RpcError as failure:
                     error, endpoint.penalty_end_time = _convert_failure(endpoint, channel, failure, is_write=False), time.monotonic() + _PENALTY_SECONDS
-                    is_bulk = is_bulk or _is_ping_timeout(error)
+                    if _is_ping_timeout(error):
+                        slow_endpoints.add(endpoint)
                     attempts = attempts or _iterate_attempts(time.monotonic() + timeout)
                     # The node has already waited for its ranges, as another would.
                     is_stalled = failure.code() == grpc.StatusCode.DEADLINE_EXCEEDED

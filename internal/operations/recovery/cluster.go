@@ -264,12 +264,26 @@ func (c *Client) loadCluster(
 // it returns that point's users without what was revoked since.
 func (c Client) selectUsers(source clusterSource, target *system.State) (access.Users, access.Revocations, error) {
 	newest := &source.newest.State
-	record, err := c.readStateRecord(newest.ClusterID, append([]keyspace.NodeID{c.nodeID}, slices.Sorted(maps.Keys(target.GetAddresses()))...))
-	if record.State != nil && record.State.Version > newest.Version {
-		newest = record.State
+	successors, err := router.CallNode(c.Router, checkSource, c.nodeID, newest.ClusterID, c.Deadline)
+	if err != nil {
+		return nil, nil, err
+	}
+	nodeIDs := append([]keyspace.NodeID{c.nodeID}, slices.Sorted(maps.Keys(target.GetAddresses()))...)
+	for index, clusterID := range append([]keyspace.ClusterID{newest.ClusterID}, successors.IDs...) {
+		record, err := c.readStateRecord(clusterID, nodeIDs)
+		if err != nil {
+			return nil, nil, err
+		} else if record.State == nil {
+			continue
+		}
+		// A successor that has finished its recovery has continued the source's users.
+		hasRecovered := len(record.State.Recovery.Ancestors) > 0 && !record.State.Restore.IsActive()
+		if index == 0 && record.State.Version > newest.Version || index > 0 && hasRecovered {
+			newest = record.State
+		}
 	}
 	if source.selected == source.newest {
-		return newest.Users, newest.Revocations, err
+		return newest.Users, newest.Revocations, nil
 	}
-	return source.selected.State.Users.Intersect(newest.Users), newest.Revocations, err
+	return source.selected.State.Users.Intersect(newest.Users), newest.Revocations, nil
 }

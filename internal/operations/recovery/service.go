@@ -37,7 +37,7 @@ var (
 	listPoints       = kv.Method[kv.Empty, []system.RecoveryPoint]{Name: "recovery.list_points", IsReadOnly: true}
 	readSummaryChunk = kv.Method[chunkRequest, []byte]{Name: "recovery.read_summary", IsReadOnly: true}
 	// checkSource fails where fenceSource would.
-	checkSource = kv.Method[keyspace.ClusterID, kv.Empty]{Name: "recovery.check_source", IsReadOnly: true}
+	checkSource = kv.Method[keyspace.ClusterID, successorList]{Name: "recovery.check_source", IsReadOnly: true}
 	// checkNoAdoption fails if this cluster has begun to recover another, and has published no point since.
 	checkNoAdoption = kv.Method[kv.Empty, kv.Empty]{Name: "recovery.check_no_adoption", IsReadOnly: true}
 	fenceSource     = kv.Method[keyspace.ClusterID, kv.Empty]{Name: "recovery.fence_source"}

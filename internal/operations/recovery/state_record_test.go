@@ -75,6 +75,27 @@ func TestRecoveriesKeepRevocationsThatFollowThePoint(t *testing.T) {
 	}
 }
 
+func TestSecondRecoveryKeepsRevocationsOfSuccessorWithoutPoint(t *testing.T) {
+	nodetest.Run(t, newRangeOptions(3), func(c *nodetest.Cluster) {
+		token := access.HashToken("revoked")
+		changeUsers(c, access.Change{Name: "kept", IsCreate: true}, access.Change{Name: "kept", AddToken: &token})
+		publishPoint(c)
+		sourceID := c.ReadSystemState().ClusterID
+		killNodes(c, c.Nodes...)
+		c = c.StartEmptyCluster("second-")
+		c.RequireNoError(newClient(c).RecoverCluster(sourceID, 0))
+		c.SetSetting("gc_paused", "true")
+		expected := changeUsers(c, access.Change{Name: "kept", RemoveToken: &token})
+		c.RequireNoError(recovery.StoreUsers(c.Router, c.GetDeadline()))
+		killNodes(c, c.Nodes...)
+		c = c.StartEmptyCluster("third-")
+		c.RequireNoError(newClient(c).RecoverCluster(sourceID, 0))
+		if users := c.ReadSystemState().Users; fmt.Sprint(users) != fmt.Sprint(expected) {
+			t.Errorf("the users are %v, expected %v", users, expected)
+		}
+	})
+}
+
 // runWithUnknownMember gives test a stale survivor, and a running member with later writes, of which the survivor, the
 // newest point and the client do not know.
 func runWithUnknownMember(t *testing.T, test func(c *nodetest.Cluster, client recovery.Client, added *nodetest.Member)) {

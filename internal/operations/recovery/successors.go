@@ -10,13 +10,22 @@ import (
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 )
 
-func (s *service) serveCheckSource(source keyspace.ClusterID) (kv.Empty, error) {
+// successorList names, in order, the clusters that have recovered a source and have published no point since.
+type successorList struct {
+	IDs []keyspace.ClusterID `cbor:"1,keyasint,omitempty"`
+}
+
+func (s *service) serveCheckSource(source keyspace.ClusterID) (list successorList, _ error) {
 	if err := s.checkRecoveryFinished(source); err != nil {
-		return kv.Empty{}, err
+		return list, err
 	}
-	return kv.Empty{}, s.followSuccessors(source, func(id keyspace.ClusterID) (keyspace.ClusterID, error) {
+	err := s.followSuccessors(source, func(id keyspace.ClusterID) (keyspace.ClusterID, error) {
+		if id != source {
+			list.IDs = append(list.IDs, id)
+		}
 		return ownership.FindSuccessor(s.Objects, id, s.getDeadline())
 	})
+	return list, err
 }
 
 func (s *service) serveFenceSource(caller nodeapi.RangeTarget, source keyspace.ClusterID) (kv.Empty, error) {
