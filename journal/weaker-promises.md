@@ -40,7 +40,7 @@ Model-run comparisons had listed the promises that 0.3 and 0.4 weakened, and the
 | Nodes receive only a new token's hash | Restored | `token create` sends nothing else. |
 | 10,000 Redis connections at any memory limit | Conflict | They [do not fit](memory-budget.md). `TestBusyRedisConnectionsStayWithinMinimumMemoryLimit` |
 | Files stay under the disk limit | Restored, unless a majority needs the node | `TestSplitsStayWithinLimitOfSmallFollower`; `NeededFollowerExceedsLimitWithMissedSplits` |
-| Memory stays within its limit | Open | The rows on `--memory-limit` |
+| Memory stays within its limit | Restored but for the smallest limits | The row on `--memory-limit` |
 | Deletions need no bucket | Open | `RangeDeletionsStopInABucketOutage`, `RedisDeletionOfColdKeyNeedsBucket` |
 | `status` always has the time until refusal | Conflict | Without a measurement it [showed a wrong figure](bugs/status-figures-mislead.md). |
 | One node's fault fails no other probe | Restored for a failure; conflict for a cut link or lag | `TestNodesServeWhileLargestZoneIsDown`. Passing probes [allow a restart that stops ranges](bugs/probes-pass-with-a-full-disk.md). |
@@ -84,7 +84,7 @@ Model-run comparisons had listed the promises that 0.3 and 0.4 weakened, and the
 | A pause that no clock shows extends a lease | Stated | [Limits of ownership](../internal/cluster/ownership/README.md#limits) |
 | **Security** | | |
 | A recovery revives revoked users | Fixed | `TestRecoveriesKeepRevocationsThatFollowThePoint`. A restore or a return to snapshots does so on request. |
-| Many connections exceed any memory limit | Fixed; open by a quarter | `TestCallsOfAllConnectionsAreBounded` |
+| Many connections exceed any memory limit | Fixed, but for the row on `--memory-limit` | `TestCallsOfAllConnectionsAreBounded` |
 | No revocation lists, quotas or encryption; readable boundaries; expiry only at the handshake; gaps of the audit log; rights of a cut-off node | Stated | [security.md](../docs/security.md#limits). `TestStaleUsersAreRefusedExceptRoot`, `TestCertificateOfDeletedUserIsRefusedForNewUserOfThatName`, `TestBlockedOutputDelaysOnlyAuditedCalls` |
 | Erased values stay for months | Stated; open for a short `purge_age` | `ShortPurgeAgeIsExceeded` |
 | **Outages** | | |
