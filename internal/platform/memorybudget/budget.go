@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 	"weak"
+
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
 )
 
 const (
@@ -29,6 +31,7 @@ const (
 
 // Budget is the memory for the requests of one node. It is thread-safe. A nil Budget has no limit.
 type Budget struct {
+	scheduler sched.Scheduler
 	// spareSize is the capacity without its lower bound.
 	capacity, spareSize, maxCapacity, usedSize atomic.Int64
 	// isReduced is set while the heap limits the capacity, and hasShortage once a request has then not fitted.
@@ -49,8 +52,8 @@ type Budget struct {
 }
 
 // New returns the Budget of a process whose Go runtime has a soft limit of softLimit bytes.
-func New(softLimit int64) *Budget {
-	b := &Budget{initialLimit: softLimit}
+func New(scheduler sched.Scheduler, softLimit int64) *Budget {
+	b := &Budget{scheduler: scheduler, initialLimit: softLimit}
 	b.bufferPercent.Store(100)
 	b.FitHeap(softLimit, 0)
 	return b

@@ -20,7 +20,7 @@ func fillAccount(account *Account, size int64) (totalSize int64) {
 }
 
 func TestEachAccountLeavesAsMuchFreeAsItHolds(t *testing.T) {
-	budget := New(softLimit)
+	budget := New(sched.NewReal(), softLimit)
 	for expected := int64(maxCapacity / 2); expected > 10_000; expected /= 2 {
 		if size := 2 * fillAccount(budget.NewAccount(2, 0), 10); size != expected {
 			t.Errorf("an account took %d bytes of memory, expected %d", size, expected)
@@ -29,7 +29,7 @@ func TestEachAccountLeavesAsMuchFreeAsItHolds(t *testing.T) {
 }
 
 func TestExhaustedBudgetAdmitsOnlyGuaranteedSizeOrOneRequest(t *testing.T) {
-	budget := New(softLimit)
+	budget := New(sched.NewReal(), softLimit)
 	holder := budget.NewAccount(1, 0)
 	holder.Add(2 * maxCapacity)
 	if guaranteed, single := fillAccount(budget.NewAccount(1, 100), 10), fillAccount(budget.NewAccount(1, 100), 5000); guaranteed != 100 || single != 5000 {
@@ -41,7 +41,7 @@ func TestExhaustedBudgetAdmitsOnlyGuaranteedSizeOrOneRequest(t *testing.T) {
 }
 
 func TestCapacityAndCachesFollowHeapAndSoftLimit(t *testing.T) {
-	budget, cacheSize := New(softLimit), new([8]int64{1000})
+	budget, cacheSize := New(sched.NewReal(), softLimit), new([8]int64{1000})
 	AddCache(budget, cacheSize, 1000, func(cache *[8]int64, size int64) { cache[0] = size })
 	budget.NewAccount(1, 0).Add(50_000)
 	for _, step := range []struct{ softLimit, liveSize, capacity, cacheSize int64 }{
@@ -64,7 +64,7 @@ func TestCapacityAndCachesFollowHeapAndSoftLimit(t *testing.T) {
 func TestPoolsWaitForTheBudget(t *testing.T) {
 	const size = 10_000
 	testcheck.RunInBubble(t, func(t *testing.T) {
-		budget := New(softLimit)
+		budget := New(sched.NewReal(), softLimit)
 		pool, contextPool := budget.NewPool(sched.NewReal(), 1, 10*size), budget.NewSemaphore(sched.NewReal(), 1, 10*size)
 		for name, acquire := range map[string]func() bool{
 			"Pool": func() bool { return pool.Acquire(size, time.Now().Add(time.Second)) },
@@ -90,7 +90,7 @@ func TestPoolsWaitForTheBudget(t *testing.T) {
 }
 
 func TestListenersShareTheMemoryForConnections(t *testing.T) {
-	budget := New(160 << 20)
+	budget := New(sched.NewReal(), 160 << 20)
 	plain, secure := budget.NewConnectionCounter(80<<10, false), budget.NewConnectionCounter(80<<10, true)
 	for _, step := range []struct{ addedCount, plainLimit, secureLimit int64 }{{0, 1600, 1024}, {1000, 1600, 524}, {1000, 1600, 200}, {-2000, 1600, 1024}} {
 		if plain.Add(step.addedCount); plain.GetLimit(1600) != step.plainLimit || secure.GetLimit(1600) != step.secureLimit {

@@ -73,7 +73,7 @@ func (a *Account) TryAdmitLarge(size int64) bool {
 	limiter := &a.budget.largeRequests
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()
-	now, interval := time.Now(), a.budget.GetLargeRequestInterval()
+	now, interval := a.budget.scheduler.Now(), a.budget.GetLargeRequestInterval()
 	if now.Sub(a.largeRequestTime) < priorityInterval {
 		interval *= 2
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
 )
 
 // A soft limit of 100 MiB has a target of 55 MiB, a ceiling of 71 MiB and a largest capacity of 40 MiB.
@@ -26,7 +27,7 @@ func TestLargeRequestsOfEmptyAccountsAreBounded(t *testing.T) {
 		expectedCount int
 	}{{15 << 20, 0, 4}, {40 << 20, 0, 2}, {100 << 20, 0, 1}, {100 << 20, time.Minute, 3}} {
 		testcheck.RunInBubble(t, func(t *testing.T) {
-			budget := New(testSoftLimit)
+			budget := New(sched.NewReal(), testSoftLimit)
 			budget.FitHeap(testSoftLimit, step.liveSize)
 			if count := countLargeRequests(budget, step.interval); count != step.expectedCount || !budget.NewAccount(1, 0).TryAdd(maxUnboundedSize) {
 				t.Errorf("%+v: %d large requests were admitted, or no small one", step, count)
@@ -38,7 +39,7 @@ func TestLargeRequestsOfEmptyAccountsAreBounded(t *testing.T) {
 func TestLargeRequestsAboveTheCeilingArePacedAndAccountsTakeTurns(t *testing.T) {
 	for liveSize, interval := range map[int64]time.Duration{60 << 20: minLargeRequestInterval, 100 << 20: maxLargeRequestInterval} {
 		testcheck.RunInBubble(t, func(t *testing.T) {
-			budget := New(testSoftLimit)
+			budget := New(sched.NewReal(), testSoftLimit)
 			budget.FitHeap(testSoftLimit, liveSize)
 			first, second := budget.NewAccount(1, 0), budget.NewAccount(1, 0)
 			for index, step := range []struct {
@@ -55,7 +56,7 @@ func TestLargeRequestsAboveTheCeilingArePacedAndAccountsTakeTurns(t *testing.T) 
 }
 
 func TestValuesOfOverdrawnBatchDoNotExcludeItsNextRead(t *testing.T) {
-	budget := New(testSoftLimit)
+	budget := New(sched.NewReal(), testSoftLimit)
 	budget.NewOverdraftAccount(3).Add(24 << 20)
 	if budget.FitHeap(testSoftLimit, 60<<20); !budget.NewAccount(1, 0).TryAdd(largeRequestSize) {
 		t.Error("the read was refused")

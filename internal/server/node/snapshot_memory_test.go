@@ -6,6 +6,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/platform/memorybudget"
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
 	"github.com/curlew-grid/tierkv/internal/server/node"
 )
@@ -13,7 +14,7 @@ import (
 func TestSnapshotFlushesMemtablesWhoseCopyDoesNotFitTheBudget(t *testing.T) {
 	const softLimit, dataSize = 1 << 30, 4 << 20
 	for _, isExhausted := range []bool{false, true} {
-		budget := memorybudget.New(softLimit)
+		budget := memorybudget.New(sched.NewReal(), softLimit)
 		options := nodetest.Options{NodeCount: 3, MemoryBudget: budget, Tuning: node.Tuning{Raft: multiraft.Tuning{LogBudget: 1}}}
 		nodetest.Run(t, options, func(c *nodetest.Cluster) {
 			receiver := c.Nodes[2]
