@@ -229,7 +229,7 @@ func openTestInput(t *testing.T, pools inputPools) *streamInput {
 
 func TestPausedSendersDelayOthersBriefly(t *testing.T) {
 	testcheck.RunInBubble(t, func(t *testing.T) {
-		budget := memorybudget.New(sched.NewReal(), 190 << 20)
+		budget := memorybudget.New(sched.NewReal(), 190<<20)
 		t.Cleanup(func() {
 			if time.Sleep(time.Second); budget.GetUsedSize() != 0 {
 				t.Errorf("%d bytes remain reserved", budget.GetUsedSize())
@@ -390,7 +390,7 @@ func TestLargeBatchesAreEncodedAndDecodedInParts(t *testing.T) {
 }
 
 func TestMemoryLimitsClientsButNotNodes(t *testing.T) {
-	budget := memorybudget.New(sched.NewReal(), 2 << 20)
+	budget := memorybudget.New(sched.NewReal(), 2<<20)
 	budget.FitHeap(1<<20, 0)
 	listener := LimitNodeConnections(rpctest.Listen(t).(*net.TCPListener), 100, 4*memoryPerClient, budget, false)
 	for index, step := range []struct{ isNode, isAdmitted bool }{{true, true}, {false, true}, {false, true}, {false, false}, {true, true}} {

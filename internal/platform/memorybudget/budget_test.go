@@ -90,7 +90,7 @@ func TestPoolsWaitForTheBudget(t *testing.T) {
 }
 
 func TestListenersShareTheMemoryForConnections(t *testing.T) {
-	budget := New(sched.NewReal(), 160 << 20)
+	budget := New(sched.NewReal(), 160<<20)
 	plain, secure := budget.NewConnectionCounter(80<<10, false), budget.NewConnectionCounter(80<<10, true)
 	for _, step := range []struct{ addedCount, plainLimit, secureLimit int64 }{{0, 1600, 1024}, {1000, 1600, 524}, {1000, 1600, 200}, {-2000, 1600, 1024}} {
 		if plain.Add(step.addedCount); plain.GetLimit(1600) != step.plainLimit || secure.GetLimit(1600) != step.secureLimit {

@@ -40,7 +40,7 @@ func TestBatchesThatWaitForAColdKeyDoNotBlockOtherReads(t *testing.T) {
 
 func TestPipelineHasNoSpareStepsWhileHeapIsAboveTarget(t *testing.T) {
 	runWithNode(t, 128<<20, 1, func(n *testNode) {
-		nodeBudget := memorybudget.New(n.scheduler, 100 << 20)
+		nodeBudget := memorybudget.New(n.scheduler, 100<<20)
 		options := Options{Account: responsebudget.NewWithin(nodeBudget, n.scheduler, 128<<20).OpenAccount(nil)}
 		long := New(options)
 		long.AddCommand(kv.Request{Kind: kv.KindGet}, make([][]byte, 1000), true)
