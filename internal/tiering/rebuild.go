@@ -195,8 +195,6 @@ func (r *rebuilder) readReplacement(
 	state := view.State
 	if !damaged.CanBeRebuilt(view.EvictedGenerations, deletion.Map{}) {
 		return nil, errors.New("the hot copies have been evicted, or are not verified")
-	} else if !damaged.CanBeRebuilt(view.EvictedGenerations, state.GenerationFloors) {
-		return nil, errors.New("an earlier release wrote the table, and its hot copies may include expired writes")
 	}
 	index := slices.IndexFunc(state.Manifest.Runs, func(run manifest.Run) bool {
 		found := run.Find([]byte(damaged.Span.Start))
@@ -209,11 +207,17 @@ func (r *rebuilder) readReplacement(
 	if err != nil {
 		return nil, err
 	}
-	edit.IsRebuild = true
-	uploaded := acquireUploadedTables(r.Engine, view)
+	uploaded, floors := acquireUploadedTables(r.Engine, view), damaged.GetOldestGenerations()
 	defer uploaded.Release()
+	// Without IsRebuild the edit is a compaction, which no expiry invalidates, since it has no hidden write.
+	if edit.IsRebuild = damaged.CanBeRebuilt(view.EvictedGenerations, state.GenerationFloors); !edit.IsRebuild {
+		floors = floors.RaiseAll(state.GenerationFloors)
+		if err := r.checkAllKeysVisible(state, damaged, uploaded.AttachFloors(floors), source); err != nil {
+			return nil, fmt.Errorf("an earlier release wrote the table, and its hot copies may include expired writes: %w", err)
+		}
+	}
 	source.entries = &tombstoneFilter{
-		Iterator: uploaded.AttachFloors(damaged.GetOldestGenerations()).NewIterator(damaged.Span, table.Forward),
+		Iterator: uploaded.AttachFloors(floors).NewIterator(damaged.Span, table.Forward),
 		isDropped: func(key []byte) (bool, error) {
 			if _, presence, err := uploaded.AttachFloors(state.GenerationFloors).Get(key); presence != table.Absent || err != nil {
 				return false, err
@@ -223,6 +227,29 @@ func (r *rebuilder) readReplacement(
 	}
 	defer table.Close(source.entries)
 	return edit, consume(edit, source)
+}
+
+// checkAllKeysVisible fails unless visible, the uploaded hot tables above the floors, has every key of damaged.
+// A value there that no other run has must be in that table, so it is enough to count those.
+func (r *rebuilder) checkAllKeysVisible(state *rangestate.State, damaged manifest.Reference, visible *engine.Version, source runSource) error {
+	if !showsWholeTable(state, damaged) || damaged.Table.TombstoneCount > 0 {
+		return errors.New("it has tombstones, or only a part of it is referenced")
+	}
+	inputs, pacer := &inputReader{service: r.service}, r.Admission.NewPacer(admission.Upload)
+	hot, others := visible.NewIterator(damaged.Span, table.Forward),
+		inputs.newMergedIterator(slices.Concat(source.shallowerRuns, source.older.Runs), state.Manifest.Deletions, new(int64))
+	defer table.Close(hot)
+	defer table.Close(others)
+	entries, count := newMembershipIterator(hot, others, false), int64(0)
+	for ; entries.Next(); pacer.YieldIfDue() {
+		if _, _, isTombstone := entries.GetEntry(); !isTombstone {
+			count++
+		}
+	}
+	if entries.GetError() == nil && count != damaged.Table.Info.EntryCount {
+		return fmt.Errorf("%d of its %d keys are visible only there", count, damaged.Table.Info.EntryCount)
+	}
+	return entries.GetError()
 }
 
 // isDroppedTombstone decides on a hot tombstone below the floors. If the bucket no longer had it, an import may have

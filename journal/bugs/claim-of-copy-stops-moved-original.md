@@ -16,3 +16,5 @@ Found by a model-run test on real processes.
 The moved directories and the bucket have the same bytes in both, since an identical copy has the old directory's inputs. The node must stop in the second. Listing the claims more often would shorten the interval at the cost of a request for each node, and not close it (`TestKnownIssueClaimOfCopyStopsMoveAfterCrash`).
 
 **Test.** `TestClaimOfIdenticalCopyDoesNotStopImmediateMove`.
+
+A second model checked the argument about the crash, and found no way around it.

@@ -18,3 +18,5 @@ Without the object and its hot copies, the nodes hold nothing that names a key i
 **Remedy.** A range deletion of the span that `verify` names.
 
 **Test.** `TestKnownIssueLostObjectOutlastsPrefixDeletions` in internal/tiering/gc.
+
+A second model checked this argument, and found no way around it.

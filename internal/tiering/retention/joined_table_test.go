@@ -24,21 +24,46 @@ func dropRaisedGenerations(c *nodetest.Cluster) {
 	c.RequireNoError(err)
 }
 
+// loseJoinedTable deletes the table of "a" and "z", between which a key has expired, and returns the number of lost objects.
+func loseJoinedTable(c *nodetest.Cluster, isOldTable bool, change func()) int {
+	uploadInHighGeneration(c)
+	c.Sleep(duration * 3 / 2)
+	c.ExpectAbsent("p")
+	c.PutValue("new", "a", "z")
+	c.TierAll()
+	c.MergeAt("m")
+	if c.CompactSpan(keyspace.UserSpan); isOldTable {
+		dropRaisedGenerations(c)
+	}
+	name := c.GetManifest().Runs[0][0].Table.Object.GetName(c.ReadSystemState().ClusterID)
+	change()
+	c.RequireNoError(c.Bucket.Delete([]string{name}, c.GetDeadline()))
+	return c.CollectGarbage().LostObjects
+}
+
+func TestWholeOldJoinedTableIsRebuiltAfterExpiry(t *testing.T) {
+	for _, laterKeys := range [][]string{nil, {"b", "q"}} {
+		nodetest.Run(t, nodetest.Options{LogLevel: slog.LevelError + 1}, func(c *nodetest.Cluster) {
+			if lostCount := loseJoinedTable(c, true, func() { c.PutValue("later", laterKeys...); c.TierAll() }); lostCount != 0 {
+				t.Fatalf("%d objects are lost, expected none", lostCount)
+			}
+			c.EvictAll()
+			c.RequireIntact()
+		})
+	}
+}
+
 // Such a table does not say whether the hot copies below the floor are its own, or those of expired tables.
+// Its entry count shows that only while it is whole, and no other run has its keys.
 func TestKnownIssueOldJoinedTableIsNotRebuiltAfterExpiry(t *testing.T) {
-	nodetest.RunKnownIssue(t, nodetest.Options{LogLevel: slog.LevelError + 1}, "the object is lost", func(c *nodetest.Cluster, isOldTable bool) bool {
-		uploadInHighGeneration(c)
-		c.Sleep(duration * 3 / 2)
-		c.ExpectAbsent("p")
-		c.PutValue("new", "a", "z")
-		c.TierAll()
-		c.MergeAt("m")
-		if c.CompactSpan(keyspace.UserSpan); isOldTable {
-			dropRaisedGenerations(c)
-		}
-		for _, object := range c.ListDataObjects() {
-			c.RequireNoError(c.Bucket.Delete([]string{object.Name}, c.GetDeadline()))
-		}
-		return c.CollectGarbage().LostObjects > 0
-	})
+	for name, change := range map[string]func(*nodetest.Cluster){
+		"split":     func(c *nodetest.Cluster) { c.SplitAt("c") },
+		"overwrite": func(c *nodetest.Cluster) { c.PutValue("later", "z"); c.TierAll() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.RunKnownIssue(t, nodetest.Options{LogLevel: slog.LevelError + 1}, "the object is lost", func(c *nodetest.Cluster, isOldTable bool) bool {
+				return loseJoinedTable(c, isOldTable, func() { change(c) }) > 0
+			})
+		})
+	}
 }
