@@ -27,4 +27,4 @@ With a feed, a model-run check saw the backlog end at 167 to 170 MiB against a s
 
 **Tests.** `TestWritesStopAtBacklogLimitOfStatus` fails in all three cases without the fix. With `TestBacklogLimitFollowsFormulaOfManual` it replaces the known-issue test, which expected files of 95% of `disk_limit` at the refusal. Both fail if the files exceed `disk_limit`.
 
-The test's case `quota` demanded that no put ends as unknown, and held on only half of 40 seeds, before and after an unrelated change. A node learns of a quota only when a write fails, so a majority can fill up with a put in flight, which the disk budget's README allows. That case now accepts one such put. It then passed on 30 seeds; the case `deleted data` failed on two of them, with one full node at the first refusal and with a backlog 4% above the limit.
+The test's case `quota` demanded that no put ends as unknown, and held on only half of 40 seeds, before and after an unrelated change. A node learns of a quota only when a write fails, so a majority can fill up with a put in flight, which the disk budget's README allows. That case now accepts one such put. Its second reader called that weaker, since the guarantees promise a refusal, so it is also listed as `QuotaLeavesPutUnknown`. It then passed on 30 seeds; the case `deleted data` failed on two of them, with one full node at the first refusal and with a backlog 4% above the limit.

@@ -8,6 +8,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
@@ -15,22 +16,29 @@ import (
 
 const backlogTestDiskLimit = 8 * mebibyte
 
+func startOutageOnSmallDisks(t *testing.T, c *nodetest.Cluster) {
+	for _, member := range c.Nodes {
+		c.KillNode(member)
+		enforceDiskLimit(t, member, backlogTestDiskLimit)
+		c.StartNode(member)
+	}
+	c.SplitAt("m")
+	c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+}
+
+func putRandomValue(c *nodetest.Cluster, key string) kv.Status {
+	return c.Router.Execute(kv.Request{Kind: kv.KindPut, Key: []byte(key), Value: []byte(drawRandomValue(c, valueSize))}, c.GetDeadline()).Status
+}
+
 // writeUntilRefusal runs prepare in a bucket outage, and returns the nodes that are full at the first refusal after it.
 // maxUnknownCount bounds the puts that may be in flight while a majority fills up.
 func writeUntilRefusal(t *testing.T, maxUnknownCount int, prepare func(c *nodetest.Cluster)) (fullNodes []admin.NodeInfo) {
 	t.Parallel()
 	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
-		for _, member := range c.Nodes {
-			c.KillNode(member)
-			enforceDiskLimit(t, member, backlogTestDiskLimit)
-			c.StartNode(member)
-		}
-		c.SplitAt("m")
-		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		startOutageOnSmallDisks(t, c)
 		prepare(c)
 		for index, status := 0, kv.StatusOK; status != kv.StatusDiskLimit; index++ {
-			request := kv.Request{Kind: kv.KindPut, Key: fmt.Append(nil, "key", index), Value: []byte(drawRandomValue(c, valueSize))}
-			if status = c.Router.Execute(request, c.GetDeadline()).Status; status == kv.StatusUnknown && maxUnknownCount > 0 {
+			if status = putRandomValue(c, fmt.Sprint("key", index)); status == kv.StatusUnknown && maxUnknownCount > 0 {
 				maxUnknownCount--
 			} else if status != kv.StatusOK && status != kv.StatusDiskLimit {
 				t.Fatalf("put %d ended with status %q", index, status)
@@ -49,6 +57,36 @@ func writeUntilRefusal(t *testing.T, maxUnknownCount int, prepare func(c *nodete
 	return fullNodes
 }
 
+// setQuotas refuses new files 1 MiB above the current use, although the disks report free space.
+func setQuotas(c *nodetest.Cluster) {
+	putRandomValues(c, "a", mebibyte)
+	for _, member := range c.Nodes {
+		quotaBytes := member.Disk.GetAllocatedBytes() + mebibyte
+		member.Disk.SetFaults(vfs.Faults{BeforeOperation: func(operation vfs.Operation, name string) error {
+			if operation == vfs.OperationCreate && member.Disk.GetAllocatedBytes() > quotaBytes {
+				return vfs.ErrNoSpace
+			}
+			return nil
+		}})
+	}
+}
+
+func TestKnownIssueQuotaLeavesPutUnknown(t *testing.T) {
+	t.Parallel()
+	status := kv.StatusOK
+	// About half of the schedules show it.
+	for seed := uint64(0); seed < 20 && status != kv.StatusUnknown; seed++ {
+		nodetest.Run(t, nodetest.Options{Seed: seed}, func(c *nodetest.Cluster) {
+			startOutageOnSmallDisks(t, c)
+			setQuotas(c)
+			for status = kv.StatusOK; status == kv.StatusOK; {
+				status = putRandomValue(c, fmt.Sprint("key", c.Random().Uint64()))
+			}
+		})
+	}
+	testcheck.ExpectFailure(t, status == kv.StatusUnknown, "a put at a quota ends as unknown instead of being refused")
+}
+
 func TestWritesStopAtBacklogLimitOfStatus(t *testing.T) {
 	for name, prepare := range map[string]func(*nodetest.Cluster){
 		"new keys": func(*nodetest.Cluster) {},
@@ -58,18 +96,7 @@ func TestWritesStopAtBacklogLimitOfStatus(t *testing.T) {
 			}
 			c.DeleteRange(keyspace.Span{Start: "z", End: "zz"})
 		},
-		"quota": func(c *nodetest.Cluster) {
-			putRandomValues(c, "a", mebibyte)
-			for _, member := range c.Nodes {
-				quotaBytes := member.Disk.GetAllocatedBytes() + mebibyte
-				member.Disk.SetFaults(vfs.Faults{BeforeOperation: func(operation vfs.Operation, name string) error {
-					if operation == vfs.OperationCreate && member.Disk.GetAllocatedBytes() > quotaBytes {
-						return vfs.ErrNoSpace
-					}
-					return nil
-				}})
-			}
-		},
+		"quota": setQuotas,
 	} {
 		t.Run(name, func(t *testing.T) {
 			// A node learns of a quota only when one of its writes fails.

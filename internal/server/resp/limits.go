@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -209,10 +210,17 @@ func (c *limitedConnection) discardInput() {
 }
 
 // refuseConnection answers a connection above getConnectionLimit as Redis does.
-func refuseConnection(connection net.Conn) {
+// refusalCount counts the refusals in progress, whose handshakes take memory.
+func refuseConnection(connection net.Conn, refusalCount *atomic.Int64) {
+	const maxSlowRefusalCount = 128
 	defer connection.Close()
+	defer refusalCount.Add(-1)
+	handshakeTimeout := refusalHandshakeTimeout
+	if refusalCount.Add(1) > maxSlowRefusalCount {
+		handshakeTimeout = lingerTimeout
+	}
 	// TLS counts a record whose write has timed out, so the client would fail to decrypt the closing alert. The write does not block.
-	_ = connection.SetReadDeadline(time.Now().Add(refusalHandshakeTimeout))
+	_ = connection.SetReadDeadline(time.Now().Add(handshakeTimeout))
 	_ = connection.SetWriteDeadline(time.Now().Add(transferTimeout))
 	if _, err := io.WriteString(connection, "-ERR max number of clients reached\r\n"); err != nil {
 		return

@@ -47,6 +47,7 @@ func serveSessions(
 	pauses *pauseMonitor, sessionCount *atomic.Int64,
 ) error {
 	var sessions sync.WaitGroup
+	var refusalCount atomic.Int64
 	memoryLimit := clusterRouter.GetForwardingBudget().GetMemoryLimit()
 	nodeBudget, scheduler := clusterRouter.GetForwardingBudget().GetNodeBudget(), clusterRouter.GetScheduler()
 	budget, overdraft := nodeBudget.NewSemaphore(scheduler, inputCopyCount, getLargeBufferBudget(memoryLimit)), semaphore.NewWeighted(1)
@@ -64,7 +65,7 @@ func serveSessions(
 		connection, err := listener.Accept()
 		switch {
 		case err == nil && sessionCount.Load() >= connections.GetLimit(getConnectionLimit(nodeBudget.ScaleLimit(memoryLimit))):
-			sessions.Go(func() { refuseConnection(connection) })
+			sessions.Go(func() { refuseConnection(connection, &refusalCount) })
 		case err == nil:
 			isCompact := isCompactConnection(sessionCount.Add(1), nodeBudget.ScaleBuffer(memoryLimit))
 			connections.Add(1)

@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -88,6 +89,22 @@ func TestStopGivesAStreamingTLSClientNoError(t *testing.T) {
 	}
 }
 
+func TestFewRefusalsWaitForStalledTLSHandshakes(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
+		config := newTLSConfig(t)
+		var refusalCount atomic.Int64
+		for range 1000 {
+			clientEnd, serverEnd := net.Pipe()
+			defer clientEnd.Close()
+			go refuseConnection(tls.Server(serverEnd, config), &refusalCount)
+		}
+		if time.Sleep(2 * lingerTimeout); refusalCount.Load() != 128 {
+			t.Errorf("%d refusals are in progress, expected 128", refusalCount.Load())
+		}
+		time.Sleep(refusalHandshakeTimeout)
+	})
+}
+
 func TestRefusalFollowsASlowTLSHandshake(t *testing.T) {
 	testcheck.RunInBubble(t, func(t *testing.T) {
 		clientEnd, serverEnd := net.Pipe()
@@ -96,7 +113,7 @@ func TestRefusalFollowsASlowTLSHandshake(t *testing.T) {
 		serverConfig := config.Clone()
 		// This stands for a node that waits for a CPU at the end of the handshake.
 		serverConfig.VerifyConnection = func(tls.ConnectionState) error { time.Sleep(2 * lingerTimeout); return nil }
-		go refuseConnection(tls.Server(serverEnd, serverConfig))
+		go refuseConnection(tls.Server(serverEnd, serverConfig), new(atomic.Int64))
 		if output, err := io.ReadAll(tls.Client(clientEnd, config)); err != nil || string(output) != "-ERR max number of clients reached\r\n" {
 			t.Errorf("the client got %q and the error %v, expected the refusal", output, err)
 		}
