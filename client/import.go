@@ -62,6 +62,7 @@ func (c *Client) AbortImport(ctx context.Context, prefix []byte) error {
 
 // Import adds rows, in any order, straight to the cold tier. It changes only keys that are absent and were not deleted.
 // It reads and checks all rows first, and does not retain their slices. Repeating it after ErrOutcomeUnknown resumes.
+// With AllowDeletedKeys, a cancelled call leaves the import open: later deletions then hide rows until AbortImport.
 // Success ends the import, so pass all rows that need the deletions since BeginImport to one call.
 func (c *Client) Import(ctx context.Context, options ImportOptions, rows iter.Seq2[Entry, error]) error {
 	var prepared importapi.Options

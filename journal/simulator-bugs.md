@@ -164,4 +164,4 @@ Smaller batches on one machine followed:
 
 The journal has [earlier batches and their event counts](#large-batches-and-their-coverage).
 
-Seed 778101, on the way to 0.5, reported an expired key after `recover range`. That was a false alarm: the survivor still had a replica from which a move had removed it, and the range had merged since, so the check, which compared range IDs, counted it as a member. It now asks whether the node is a member of the range that has the keys.
+Seed 778101, on the way to 0.5, reported an expired key after `recover range`. That was a false alarm: the survivor still had a replica from which a move had removed it, and the range had merged since, so the check, which compared range IDs, counted it as a member. It now asks, for each key, whether the node is a member of the range that has it, which is the form that its second reader asked for.

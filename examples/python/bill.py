@@ -34,7 +34,9 @@ with Client(timeout=600) as client:
 
 # Times with hyphens are selected only to be reported, since their readings would otherwise be missing from the bill.
 selection = ["--prefix", prefix, "--group-prefix", f"h/{month.replace('-', '')}", "--group-prefix", f"h/{month}"]
-if not has_expired:
+if has_expired:
+    print(f"this cluster has no snapshot {snapshot_name}; billing the export that {directory} holds", file=sys.stderr)
+else:
     subprocess.run(["tierkv", "export", "--snapshot", snapshot_name, "--to", directory.as_uri(), *selection, *export_flags], stdout=sys.stderr, check=True)
 paths = [str(directory / file["name"]) for file in json.loads(manifest_path.read_text())["files"]]
 

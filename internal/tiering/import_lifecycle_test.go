@@ -12,7 +12,9 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/upgrade"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/routing/importapi"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
@@ -185,6 +187,31 @@ func TestRunThatIsKilledWhileItBeginsAdmitsNoRunWithoutOption(t *testing.T) {
 		}
 		f.RequireNoError(f.runImport())
 		f.requireImported(f.keys[10:20]...)
+	})
+}
+
+func TestRunBeginsNoImportBeforeFinalization(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{ClusterVersion: version.PreviousCluster}, func(c *nodetest.Cluster) {
+		f := newImportFixture(t, c)
+		f.prepareAfterErasure()
+		f.requireStates()
+	})
+}
+
+func TestKnownIssueCanceledImportHidesHotCopies(t *testing.T) {
+	testcheck.ExpectTriggeredFailure(t, "a hot key needs the bucket after a canceled run", func(hasRun bool) (hasFailed bool) {
+		runImportTest(t, func(f *importFixture) {
+			f.DeleteRange(f.getSpan(10, 20))
+			f.PutValue("value", f.keys[15])
+			if f.TierAll(); hasRun {
+				prepared, err := f.getClient().PrepareRun(importapi.Options{AllowsDeletedKeys: true})
+				f.RequireNoError(err)
+				f.RequireNoError(f.getClient().CancelRun(prepared))
+			}
+			f.Bucket.SetFaults(objstore.Faults{IsDown: true})
+			hasFailed = f.Router.Execute(kv.Request{Kind: kv.KindGet, Key: []byte(f.keys[15])}, f.Now().Add(5*time.Second)).Status != kv.StatusOK
+		})
+		return hasFailed
 	})
 }
 

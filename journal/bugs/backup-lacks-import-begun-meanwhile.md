@@ -6,7 +6,7 @@ Found by a model-run test on real processes.
 
 **Cause.** The backup copied the records only before its snapshot.
 
-**Fix.** It also adds those that are new after its last snapshot.
+**Fix.** It also adds those that are new after its last snapshot. Of two active ones that overlap, the one with the shorter prefix counts; a second test found that the first version restored the earlier one.
 
 **Cost.** One more read of the system range.
 

@@ -13,7 +13,8 @@ A second test found that a run without the option could join while the record wa
 
 **Rejected.** Refusing the run if anything was deleted meanwhile: the ranges do not count deletions, and live traffic would refuse every run.
 
-**Cost.** Nothing under the prefix expires while the files are read. Before cluster version 5 there is no record, so a run without the option can join what a killed one has left, as it could after the holds before.
+**Cost.** Nothing under the prefix expires while the files are read. The holds hide the uploaded hot copies in the spans of forgotten deletions, now also for a run whose files turn out to be invalid (`CanceledImportHidesHotCopies`); hiding them at the first load instead would change the state machine, which was too late to test.
+The fix needs cluster version 5. A third test showed two new revivals when a run began early without a record: a run without the option joined a killed one, and an invalid file ended an import that `import begin` had confirmed (`TestRunBeginsNoImportBeforeFinalization`).
 
 **Also.** The same test reloaded keys after point deletions, and got none of them, since their tombstones still existed. The manual said that the option "revives every key"; it now says "can", as in 0.4, and that a reload needs `delete-range`.
 

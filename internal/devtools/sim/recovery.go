@@ -191,15 +191,14 @@ func (c *client) recoverMajorityAfterExpiry() {
 	}
 	for _, m := range survivors {
 		for _, status := range m.listReplicas() {
-			// A replica that a move has just removed may not know it yet, and will be deleted. Its range may have merged since.
-			if slices.ContainsFunc(c.newestRoutes.List(status.State.Descriptor.Span), func(route kv.Route) bool {
-				_, isMember := route.Descriptor.FindReplicaOnNode(m.getNodeID())
-				return !isMember
-			}) {
-				continue
-			}
 			for _, key := range c.workload.keys {
-				if !isChanging(status.State) && status.State.Descriptor.Span.ContainsKey(keyspace.Key(key)) {
+				// A replica that a move has just removed may not know it yet, and will be deleted. Its range may have merged since.
+				isRemoved := false
+				if route := c.newestRoutes.Find([]byte(key)); route != nil {
+					_, isMember := route.Descriptor.FindReplicaOnNode(m.getNodeID())
+					isRemoved = !isMember
+				}
+				if !isRemoved && !isChanging(status.State) && status.State.Descriptor.Span.ContainsKey(keyspace.Key(key)) {
 					values[key] = c.workload.lastSeen[key]
 				}
 			}

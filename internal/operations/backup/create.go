@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -173,9 +174,13 @@ func (c *creator) adoptClusterVersion(clusterVersion int) error {
 func (c *creator) addImportRecords(records []importmeta.Record) {
 	for _, record := range records {
 		isKnown := slices.ContainsFunc(c.summary.Imports, func(r importmeta.Record) bool { return r.ID == record.ID })
-		if !isKnown && record.Phase != importmeta.PhaseAborted {
-			c.summary.Imports = append(c.summary.Imports, record)
+		if isKnown || record.Phase == importmeta.PhaseAborted {
+			continue
 		}
+		// A restore takes only the first of two active imports that overlap, which must be the one with all their keys.
+		c.summary.Imports = append(slices.DeleteFunc(c.summary.Imports, func(r importmeta.Record) bool {
+			return r.IsActive() && record.IsActive() && strings.HasPrefix(string(r.Prefix), string(record.Prefix))
+		}), record)
 	}
 }
 

@@ -206,8 +206,12 @@ func TestImportThatBeginsDuringBackupFailsAfterRestore(t *testing.T) {
 		importOptions := importapi.Options{Prefix: "m/", AllowsDeletedKeys: true}
 		options := backup.Options{Location: backup.DirectoryLocation(t.TempDir())}
 		source.PutValue("value", "a")
+		client := importapi.Client{Router: source.Router}
+		source.RequireNoError(client.BeginImport(importapi.Options{Prefix: "m/earlier"}))
 		_, err := backup.Create(newPausingRouter(t, source, "snapshot.create", func() {
-			source.RequireNoError(importapi.Client{Router: source.Router}.BeginImport(importOptions))
+			_, err := client.AbortImport("m/earlier")
+			source.RequireNoError(err)
+			source.RequireNoError(client.BeginImport(importOptions))
 			source.DeleteRange(keyspace.NewPrefixSpan("m/erased"))
 		}), options)
 		source.RequireNoError(err)
