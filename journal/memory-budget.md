@@ -55,3 +55,4 @@ A second model-run test found these.
 - Under the mixed load on three CPUs, most kinds make little progress, as before. Large gRPC reads and batches succeed only once others have ended. 80,000 concurrent gets of 4 MiB had no success in three minutes.
 - A lowered cgroup limit is noticed within 5 s. Open connections, the sizes of upload objects and cached versions do not shrink.
 - [Large values at the minimum limit](bugs/large-writes-exceed-minimum-memory.md).
+- Unknown outcomes without a fault at 2,560 MiB recur when the nodes and a mixed load share three CPUs and have disks of 1 GiB, before and after the pacing (7 and about 200, in one run each). Most had waited for disk space until their deadline. Why those are not refused was not examined.

@@ -23,8 +23,13 @@ A blocked feed stream keeps only its encoded response, and RESP drops its spare 
 | An interval that grows with the excess; gRPC writes; idle buffers | 226 to 245 in 24 runs |
 | A lower ceiling; small buffers for more new connections | 226 to 246 in 9 runs with profiling |
 
+**Regression of the first version.** A model-run test found that 8,000 ranges keep the heap above the ceiling by themselves. Two readers of 4 MiB then had 13 reads instead of 273, and a lone gRPC put was often refused. Requests may now hold 26 MiB without pacing, and the readers have 259.
+With that and a fixed interval of 50 ms instead, one of 12 mixed runs reached 274 MiB. An interval that reaches 2 s sooner gained nothing in 24 runs, which reached 248.
+
+**Remainder.** A follower cannot pace a leader whose own heap has room. The highest peak with profiles was that of a node that had lost the leadership on a starved machine. No run had an idle machine.
+
 **Also found.** A `BatchGet` that held 24 MiB in its overdraft excluded its own last read while the heap was above the target, and failed after 30 s. Overdrafts now only delay other large requests.
 
-**Cost.** At 128 MiB, 60 puts of 4 MiB take about 30 s instead of 15, and eight clients that write and read such values get half as many through. With a ceiling 8 MiB above the target, batches of 6 MB had been eight times slower. At 256 MiB, four loads of large values kept their rates, except refused gRPC batches (9 against 14). A plain put has no new work.
+**Cost.** At 128 MiB, 60 puts of 4 MiB take about 19 s instead of 15. With 8,000 ranges and 19 callers of large values at 256 MiB, most kinds had up to three fifths fewer successes, and the peak fell from 246 to 231 MiB, in one run each. A plain put has no new work.
 
 **Tests.** `TestAllKindsOfRequestStayWithinMemoryLimit`, which now includes the executable's pages, those of `large_requests_test.go`, `TestPipelineHasNoSpareStepsWhileHeapIsAboveTarget`, `TestIdleCompactConnectionReturnsItsReadBuffer` and `TestLargeFeedResponseKeepsOnlyItsEncoding`.

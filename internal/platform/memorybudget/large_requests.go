@@ -14,6 +14,9 @@ const (
 	ceilingPercent = 25
 	// A small limit has minCeilingDistance instead, up to half of the way, so that one large request fits above the target.
 	minCeilingDistance = 16 << 20
+	// Requests may hold unpacedSize whatever the heap's size, so a few callers are served at full speed even if other
+	// memory keeps the heap above the ceiling. It fits one largest read with its reservations for serving and forwarding.
+	unpacedSize = 26 << 20
 	// The interval between the large requests above the ceiling grows between these as the heap nears the soft limit.
 	minLargeRequestInterval, maxLargeRequestInterval = 200 * time.Millisecond, 2 * time.Second
 	// It is doubled for an account that has had one within priorityInterval, so that those that poll do not exclude those that refuse.
@@ -36,7 +39,7 @@ type largeRequestLimiter struct {
 func (l *largeRequestLimiter) fitHeap(softLimit, targetSize, liveSize, usedSize int64) {
 	distance := softLimit - targetSize
 	ceiling := targetSize + max(distance/100*ceilingPercent, min(minCeilingDistance, distance/2))
-	l.capacity.Store(ceiling - liveSize + usedSize)
+	l.capacity.Store(max(ceiling-liveSize+usedSize, unpacedSize))
 	excessPercent := min(max(liveSize-ceiling, 0)*100/(softLimit-ceiling), 100)
 	l.interval.Store(int64(minLargeRequestInterval) + int64(maxLargeRequestInterval-minLargeRequestInterval)/100*excessPercent)
 }

@@ -25,7 +25,7 @@ func TestLargeRequestsOfEmptyAccountsAreBounded(t *testing.T) {
 		liveSize      int64
 		interval      time.Duration
 		expectedCount int
-	}{{15 << 20, 0, 4}, {40 << 20, 0, 2}, {100 << 20, 0, 1}, {100 << 20, time.Minute, 3}} {
+	}{{15 << 20, 0, 4}, {40 << 20, 0, 2}, {100 << 20, 0, 2}, {100 << 20, time.Minute, 3}} {
 		testcheck.RunInBubble(t, func(t *testing.T) {
 			budget := New(sched.NewReal(), testSoftLimit)
 			budget.FitHeap(testSoftLimit, step.liveSize)
@@ -40,6 +40,7 @@ func TestLargeRequestsAboveTheCeilingArePacedAndAccountsTakeTurns(t *testing.T) 
 	for liveSize, interval := range map[int64]time.Duration{60 << 20: minLargeRequestInterval, 100 << 20: maxLargeRequestInterval} {
 		testcheck.RunInBubble(t, func(t *testing.T) {
 			budget := New(sched.NewReal(), testSoftLimit)
+			budget.NewAccount(1, 0).Add(unpacedSize)
 			budget.FitHeap(testSoftLimit, liveSize)
 			first, second := budget.NewAccount(1, 0), budget.NewAccount(1, 0)
 			for index, step := range []struct {
@@ -52,6 +53,19 @@ func TestLargeRequestsAboveTheCeilingArePacedAndAccountsTakeTurns(t *testing.T) 
 				}
 			}
 		})
+	}
+}
+
+func TestFewCallersAreNotPacedWhileOtherMemoryFillsTheHeap(t *testing.T) {
+	budget := New(sched.NewReal(), testSoftLimit)
+	budget.FitHeap(testSoftLimit, testSoftLimit)
+	serving, forwarding := budget.NewAccount(1, 0), budget.NewAccount(1, 0)
+	for index := range 10 {
+		if !serving.TryAdd(largeRequestSize) || !forwarding.TryAdd(largeRequestSize) {
+			t.Fatalf("the read at index %d was refused", index)
+		}
+		serving.Add(-largeRequestSize)
+		forwarding.Add(-largeRequestSize)
 	}
 }
 
