@@ -17,10 +17,12 @@ A removed copy counts as evictable. It goes like a member's table in an urgent e
 - The first check for parts saw no table, since a follower keeps uploaded writes in a memtable. Those are flushed first.
 - Dropping the generations above `NewestGeneration` instead of that flush is unsafe: a tombstone that an earlier compaction dropped between two tables counts in neither.
 
+**A bug of the first fix.** A model-run test refused PUTs for 40 s. The failed rebuild led to an export, after which the decommission no longer waited, and the keys were lost with the directory. It now waits for an exported copy too. The advice of `status` to stop the node also discarded the copies during a decommission, and now says so.
+
 **Rejected.** Keeping the replica itself blocks a new one of its span. Letting the leader ask all nodes makes each failed rebuild wait for the dead ones.
 
 **What it does not cover.** The copy backs only the tables in its log. A later one was written from intact inputs after the node fell silent, so the loss of that one equals a loss after an eviction.
-A node that is decommissioned while it is down gives up its copies, as the operator has asked. A damaged replica, or one that cannot flush on a full disk, keeps none. Before finalization a copy is only in memory, since release 0.4 would reuse its space, and it waits for a leader of this release.
+A node that is silent at the end of its decommission gives up its copies (`TestKnownIssueDecommissionOfSilentNodeDropsLastCopies`). The command must finish for a dead node, which looks the same. A wait for `repair_delay` would only move that bound, and delay every such command; it was not built. A damaged replica, or one that cannot flush on a full disk, keeps none. Before finalization a copy is only in memory, since release 0.4 would reuse its space, and it waits for a leader of this release.
 
 **Cost.** Each removal of a replica with uploaded tables writes one more checkpoint record, may flush a memtable, and frees its space after a few more calls. A node that returns after a repair reads from the bucket the tables that only it has.
 

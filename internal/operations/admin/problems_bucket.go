@@ -43,8 +43,8 @@ func (s *Status) checkBucket(problems *problemList) {
 		return node.Load.UnrebuiltObject != ""
 	}); len(nodes) > 0 {
 		problems.addProblem("last_copies_kept", SeverityWarning,
-			"The damaged object "+unrebuiltObject+" is not rebuilt, and its last hot copies are on "+formatIDs("node", nodes)+". That blocks the move of those copies.",
-			"Restore the object, or delete the span that `tierkv verify` names. Or stop that node during the move: it then exports the copies; see \"Missing objects\" in docs/tiering.md.")
+			"The damaged object "+unrebuiltObject+" is not rebuilt, and its last hot copies are on "+formatIDs("node", nodes)+". That blocks their move, and a decommission.",
+			"Restore the object, or delete the span that `tierkv verify` names. To export the copies instead, see \"Missing objects\" in docs/tiering.md. Stopping a node during its decommission discards them.")
 	}
 	if nodes := s.selectNodes(func(node *NodeInfo) bool { return node.IsObjectStoreThrottled }); len(nodes) > 0 {
 		problems.addProblem("object_store_throttled", SeverityWarning,

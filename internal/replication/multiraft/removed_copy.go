@@ -47,8 +47,8 @@ type removedCopy struct {
 	isStored bool
 
 	// removedCopies.mutex guards these fields.
-	isBeingChecked, isBlocked, isExported bool
-	nextCheckTime                         time.Time
+	isBeingChecked, isBlocked bool
+	nextCheckTime             time.Time
 
 	// Only the running check uses these fields. unresolved is References without those that the range has replaced.
 	unresolved      []manifest.Reference
@@ -292,11 +292,11 @@ func (m *Manager) AcquireRemovedCopy(state *rangestate.State, damaged manifest.R
 	return view, false
 }
 
-// hasUncheckedCopies serves nodeapi.HasUncheckedCopies.
+// hasUncheckedCopies serves nodeapi.HasUncheckedCopies. An exported copy counts too, since its export is on the same disk.
 func (m *Manager) hasUncheckedCopies(kv.Empty) (hasCopies bool, _ error) {
 	// A copy is added before its replica is destroyed, so this order misses none.
 	m.visitReplicas(func(s *hostedReplica) {
 		hasCopies = hasCopies || s.replica.GetState() != nil && mayHaveUploadedData(s.replica.GetState())
 	})
-	return hasCopies || len(m.removed.selectCopies(func(removed *removedCopy) bool { return !removed.isExported })) > 0, nil
+	return hasCopies || len(m.removed.selectCopies(func(*removedCopy) bool { return true })) > 0, nil
 }

@@ -69,16 +69,14 @@ func (m *Manager) checkRemovedCopy(removed *removedCopy) {
 		return
 	}
 	removed.retryDelay = min(max(2*removed.retryDelay, m.Tuning.MaintenanceInterval), maxRemovedCheckDelay)
-	isExported := len(result.damaged) > 0
 	for _, damaged := range result.damaged {
-		isResolved, hasExport := m.resolveDamage(removed, damaged)
-		if isExported = isExported && hasExport; isResolved {
+		if m.resolveDamage(removed, damaged) {
 			removed.retryDelay = 0
 		}
 	}
 	m.removed.mutex.Lock()
 	defer m.removed.mutex.Unlock()
-	removed.isBeingChecked, removed.isBlocked, removed.isExported = false, result.verdict == nodeapi.EvictionBlocked, isExported
+	removed.isBeingChecked, removed.isBlocked = false, result.verdict == nodeapi.EvictionBlocked
 	removed.nextCheckTime = m.getDeadline(removed.retryDelay)
 }
 
@@ -118,7 +116,7 @@ func (m *Manager) judgeRemovedCopy(removed *removedCopy) copyCheckResult {
 
 // resolveDamage has the owners of a damaged reference rebuild it from the copy, and exports what they cannot.
 // isResolved means that no range references the damaged table there any more.
-func (m *Manager) resolveDamage(removed *removedCopy, damaged manifest.Reference) (isResolved, isExported bool) {
+func (m *Manager) resolveDamage(removed *removedCopy, damaged manifest.Reference) (isResolved bool) {
 	var failures []nodeapi.RemovedCopyResponse
 	options := rangewalk.Options{Span: damaged.Span, Concurrency: maxOwnerQueryCount, CallTimeout: removedRebuildTimeout}
 	request := nodeapi.RemovedCopyRequest{Reference: damaged, NodeID: m.NodeID}
@@ -129,7 +127,7 @@ func (m *Manager) resolveDamage(removed *removedCopy, damaged manifest.Reference
 	})
 	if err != nil {
 		m.Logger.Warn("cannot have a damaged table rebuilt from a removed replica yet", "object", m.getObjectName(&damaged), "error", err)
-		return false, false
+		return false
 	}
 	if len(failures) == 0 {
 		var unresolved []manifest.Reference
@@ -141,20 +139,19 @@ func (m *Manager) resolveDamage(removed *removedCopy, damaged manifest.Reference
 			}
 		}
 		removed.unresolved = unresolved
-		return true, false
+		return true
 	}
 	m.reportDamage(removed.RangeID, &damaged)
 	if removed.firstDamageTime.IsZero() {
 		removed.firstDamageTime = m.Scheduler.Now()
 	}
 	if m.Scheduler.Now().Sub(removed.firstDamageTime).Abs() < removedExportDelay {
-		return false, false
+		return false
 	}
 	if err := m.exportRemovedCopy(removed, damaged, failures); err != nil {
 		m.Logger.Error("cannot export the last hot copies of a damaged object", "object", m.getObjectName(&damaged), "error", err)
-		return false, false
 	}
-	return false, true
+	return false
 }
 
 // exportRemovedCopy writes, once, what the copy has of the keys that a damaged reference still makes visible.

@@ -149,6 +149,24 @@ func TestDecommissionWaitsForRemovedCopy(t *testing.T) {
 	})
 }
 
+func TestKnownIssueDecommissionOfSilentNodeDropsLastCopies(t *testing.T) {
+	options := nodetest.Options{LogLevel: slog.LevelError + 1, Settings: []string{"auto_balance=false"}}
+	nodetest.RunKnownIssue(t, options, "the key is unreadable", func(cluster *nodetest.Cluster, isHolderSilent bool) bool {
+		c := testCluster{cluster, t}
+		holder, _ := c.loseObjectOfOneHolder()
+		holderID := holder.GetNodeID()
+		if holder.IsStopAllowed = true; isHolderSilent {
+			c.KillNode(holder)
+		}
+		c.RequireNoError(admin.DecommissionNodes(c.Router, []keyspace.NodeID{holderID}, nil, c.GetDeadline()))
+		if isHolderSilent {
+			c.StartNode(holder)
+		}
+		c.Sleep(time.Minute)
+		return c.Router.Execute(kv.Request{Kind: kv.KindGet, Key: []byte("e")}, c.Now().Add(30*time.Second)).Status != kv.StatusOK
+	})
+}
+
 // The returning voter cannot keep its tables below the snapshot's, since generations between them are evicted.
 func TestReplicaThatSnapshotReplacesRebuildsLostObject(t *testing.T) {
 	for name, isMerged := range map[string]bool{"same range": false, "absorbed range": true} {
@@ -236,8 +254,8 @@ func TestRemovedReplicaExportsPartialCopies(t *testing.T) {
 		if expected := `{"key_hex":"66","value_hex":"6e6577"}` + "\n"; err != nil || string(lines) != expected {
 			t.Fatalf("the export is %q (error: %v), expected %q", lines, err, expected)
 		}
-		if !c.hasProblem("last_copies_kept") || !c.hasProblem("exports_kept") || c.hasUncheckedCopies(holder) {
-			t.Fatalf("the problems are %v, expected last_copies_kept and exports_kept, and no delay of a decommission", c.GetStatus().ListProblems())
+		if !c.hasProblem("last_copies_kept") || !c.hasProblem("exports_kept") || !c.hasUncheckedCopies(holder) {
+			t.Fatalf("the problems are %v, expected last_copies_kept and exports_kept, and the delay of a decommission", c.GetStatus().ListProblems())
 		}
 		restoreObject()
 		c.WaitUntil("the copy is deleted", func() bool { return !c.hasProblem("last_copies_kept") })
