@@ -19,6 +19,8 @@ A removed copy counts as evictable. It goes like a member's table in an urgent e
 
 **A bug of the first fix.** A model-run test refused PUTs for 40 s. The failed rebuild led to an export, after which the decommission no longer waited, and the keys were lost with the directory. It now waits for an exported copy too. The advice of `status` to stop the node also discarded the copies during a decommission, and now says so.
 
+The same test found that a lagging member counted as the holder of writes that it never got, since it had evicted none. A member now also says which uploads it has applied (`TestLaggingMemberDoesNotCountAsHolder`).
+
 **Rejected.** Keeping the replica itself blocks a new one of its span. Letting the leader ask all nodes makes each failed rebuild wait for the dead ones.
 
 **What it does not cover.** The copy backs only the tables in its log. A later one was written from intact inputs after the node fell silent, so the loss of that one equals a loss after an eviction.

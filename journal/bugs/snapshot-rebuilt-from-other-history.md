@@ -17,4 +17,4 @@ A range's own table has no such hole: the replica that rebuilds it has its commi
 
 **Test.** `TestSnapshotOfAbandonedHistoryIsNotRebuiltFromOtherWrites`.
 
-**Cost.** Up to 290 bytes in each range's state, under cluster version 5. A lost object is only reported for a snapshot that 32 later attempts have followed, or whose range has merged with one outside its prefix.
+**Cost.** Up to 290 bytes in each range's state, under cluster version 5. A lost object is only reported for a snapshot that 32 later attempts have followed, or whose range has merged with one outside its prefix (`TestKnownIssueSnapshotWithoutRecordedBarrierIsNotRebuilt`). A span for each barrier, and dropping those of deleted snapshots first, would lift that; neither was built.

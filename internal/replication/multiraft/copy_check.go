@@ -24,6 +24,17 @@ type hotCopies struct {
 	evicted, floors deletion.Map
 }
 
+// heldGenerations gives each key the generations above Evicted and up to Uploaded. The zero value holds none.
+type heldGenerations struct {
+	Evicted deletion.Map `cbor:"1,keyasint,omitzero"`
+	// Uploaded is lower on a replica that lags, which may get a snapshot without the later tables.
+	Uploaded deletion.Map `cbor:"2,keyasint,omitzero"`
+}
+
+func (h heldGenerations) hasReached(span keyspace.Span, generation keyspace.Generation) bool {
+	return h.Uploaded.CoversSpan(span, deletion.Number(max(generation, 1)-1))
+}
+
 type copyCheckResult struct {
 	verdict nodeapi.EvictionVerdict
 	damaged []manifest.Reference
@@ -36,27 +47,31 @@ type damageReport struct {
 	time       time.Time
 }
 
-// queryEvictedGenerations returns those of the range's replica on each node, or allGenerations if the node does not answer.
-func (m *Manager) queryEvictedGenerations(rangeID keyspace.RangeID, nodeIDs []keyspace.NodeID) []deletion.Map {
-	evicted, deadline := slices.Repeat([]deletion.Map{allGenerations}, len(nodeIDs)), m.getDeadline(stepTimeout/2)
+// queryHeldGenerations returns those of the range's replica on each node, or none if the node does not answer.
+func (m *Manager) queryHeldGenerations(rangeID keyspace.RangeID, nodeIDs []keyspace.NodeID) []heldGenerations {
+	held, deadline := make([]heldGenerations, len(nodeIDs)), m.getDeadline(stepTimeout/2)
 	_ = sched.RunParallel(m.Scheduler, len(nodeIDs), len(nodeIDs), func(index int) error {
-		if generations, err := router.CallNode(m.Router, getEvictedGenerationsMethod, nodeIDs[index], rangeID, deadline); err == nil {
-			evicted[index] = generations
+		if generations, err := router.CallNode(m.Router, getHeldGenerationsMethod, nodeIDs[index], rangeID, deadline); err == nil {
+			held[index] = generations
 		}
 		return nil
 	})
-	return evicted
+	return held
 }
 
 // selectLastCopies returns, as one run each, the references that no remaining replica can rebuild, if c can or has
-// writes of them that all of those lack. remaining has their evicted generations.
-func (c hotCopies) selectLastCopies(references []manifest.Reference, remaining []deletion.Map) (selected []manifest.Run) {
+// writes of them that all of those lack.
+func (c hotCopies) selectLastCopies(references []manifest.Reference, remaining []heldGenerations) (selected []manifest.Run) {
 	lastTables := nodeapi.Eviction{References: slices.DeleteFunc(slices.Clone(c.tables), func(hot engine.Reference) bool {
-		return slices.ContainsFunc(remaining, func(evicted deletion.Map) bool { return evicted.FindMax(hot.Span) < deletion.Number(hot.Generation) })
+		return slices.ContainsFunc(remaining, func(held heldGenerations) bool {
+			return held.hasReached(hot.Span, hot.Generation) && held.Evicted.FindMax(hot.Span) < deletion.Number(hot.Generation)
+		})
 	})}
 	for _, reference := range references {
-		canRebuild := func(evicted deletion.Map) bool { return reference.CanBeRebuilt(evicted, c.floors) }
-		if !slices.ContainsFunc(remaining, canRebuild) && (canRebuild(c.evicted) || lastTables.DropsCopies(&reference)) {
+		canRebuild := func(held heldGenerations) bool {
+			return held.hasReached(reference.Span, max(reference.Table.OldestGeneration, reference.NewestGeneration)) && reference.CanBeRebuilt(held.Evicted, c.floors)
+		}
+		if !slices.ContainsFunc(remaining, canRebuild) && (reference.CanBeRebuilt(c.evicted, c.floors) || lastTables.DropsCopies(&reference)) {
 			selected = append(selected, manifest.Run{reference})
 		}
 	}

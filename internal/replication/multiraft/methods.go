@@ -37,7 +37,7 @@ func (m *Manager) registerMethods() {
 	nodeapi.RegisterNodeMethod(m.methods, sendBackfillMethod, m.sendBackfill)
 	nodeapi.RegisterNodeMethod(m.methods, announceColdMethod, m.recordColdReplicas)
 	nodeapi.RegisterNodeMethod(m.methods, checkColdMethod, m.checkCold)
-	nodeapi.RegisterNodeMethod(m.methods, getEvictedGenerationsMethod, m.getEvictedGenerations)
+	nodeapi.RegisterNodeMethod(m.methods, getHeldGenerationsMethod, m.getHeldGenerations)
 	nodeapi.RegisterNodeMethod(m.methods, mustDelayRemovalMethod, m.mustDelayRemoval)
 	nodeapi.RegisterNodeMethod(m.methods, nodeapi.HasUncheckedCopies, m.hasUncheckedCopies)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/replication/hotlist"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
@@ -18,8 +19,8 @@ import (
 // A move that drops hot copies is an eviction, so the objects are checked first, and rebuilt if they are damaged (I15).
 
 var (
-	// getEvictedGenerationsMethod returns the generations of a range that the callee's replica has no usable copies of.
-	getEvictedGenerationsMethod = kv.Method[keyspace.RangeID, deletion.Map]{Name: "node.get_evicted_generations", IsReadOnly: true}
+	// getHeldGenerationsMethod returns the uploaded generations of a range that the callee's replica has usable copies of.
+	getHeldGenerationsMethod = kv.Method[keyspace.RangeID, heldGenerations]{Name: "node.get_held_generations", IsReadOnly: true}
 	// mustDelayRemovalMethod reports whether the callee has the last hot copies of an object that has not passed its check yet.
 	mustDelayRemovalMethod = kv.Method[removalCheck, bool]{Name: "node.must_delay_removal", IsReadOnly: true}
 
@@ -49,10 +50,11 @@ func (m *Manager) checkOmission(state *rangestate.State, offered *replicarecord.
 	return fmt.Errorf("node %d has no room for the uploaded tables of range %d, whose objects are not checked or rebuilt yet", m.NodeID, state.Descriptor.ID)
 }
 
-func (m *Manager) getEvictedGenerations(rangeID keyspace.RangeID) (deletion.Map, error) {
-	evicted := allGenerations
-	m.runWithUsableCopies(rangeID, func(r *replica.Replica) { evicted = r.GetHot().EvictedGenerations })
-	return evicted, nil
+func (m *Manager) getHeldGenerations(rangeID keyspace.RangeID) (held heldGenerations, _ error) {
+	m.runWithUsableCopies(rangeID, func(r *replica.Replica) {
+		held = heldGenerations{Evicted: r.GetHot().EvictedGenerations, Uploaded: hotlist.GetUploadedGenerations(r.GetState())}
+	})
+	return held, nil
 }
 
 // runWithUsableCopies calls action under the worker's mutex if the node has usable copies of the range.
@@ -80,7 +82,7 @@ func (m *Manager) mustDelayRemoval(request removalCheck) (bool, error) {
 		return false, nil
 	}
 	liveIDs := slices.DeleteFunc(request.RemainingIDs, func(nodeID keyspace.NodeID) bool { return !m.IsNodeAlive(nodeID) })
-	lastCopies := copies.selectLastCopies(slices.Concat(state.Manifest.Runs...), m.queryEvictedGenerations(request.RangeID, liveIDs))
+	lastCopies := copies.selectLastCopies(slices.Concat(state.Manifest.Runs...), m.queryHeldGenerations(request.RangeID, liveIDs))
 	// This waits out an outage too, in which these are the only readable copies. The guard keeps the results of its reads for the next call.
 	result, err := m.startCopyCheck(nodeapi.EvictionByAge, copies, lastCopies).Wait(m.getDeadline(stepTimeout))
 	mustDelay := err != nil || result.verdict != nodeapi.EvictionAllowed

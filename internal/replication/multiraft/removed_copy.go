@@ -213,18 +213,13 @@ func (s *hostedReplica) captureRemovedCopy(offer *raftSnapshotOffer) []*removedC
 		References: listUploadedTables(view.Hot, view.tailState), Deletions: view.Hot.GetDeletions(),
 		EvictedGenerations: view.IncludeUnverified().EvictedGenerations, UnverifiedGenerations: view.UnverifiedGenerations,
 	}}
-	references, remaining := view.listReferences(), []deletion.Map(nil)
+	references, remaining := view.listReferences(), []heldGenerations(nil)
 	if offer != nil {
 		isOffered := collectTables(offer.State.Manifest)
 		references = slices.DeleteFunc(references, func(reference manifest.Reference) bool {
 			return !isOffered[reference.Table] && offer.State.Descriptor.Span.ContainsSpan(reference.Span)
 		})
-		// The keys outside the offer belong to other ranges, whose members the check asks.
-		evicted := offer.Hot.GetEvictedGenerations()
-		for _, span := range offer.State.Descriptor.Span.ListComplement() {
-			evicted = evicted.RaiseAll(allGenerations.Clip(span))
-		}
-		remaining = append(remaining, evicted)
+		remaining = append(remaining, heldGenerations{Evicted: offer.Hot.GetEvictedGenerations(), Uploaded: hotlist.GetUploadedGenerations(offer.State)})
 	}
 	record.References = slices.Concat(record.describeCopies().selectLastCopies(references, remaining)...)
 	if len(record.References) == 0 || view.hasUploadedMemtable() {

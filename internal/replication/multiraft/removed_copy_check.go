@@ -99,7 +99,7 @@ func (m *Manager) judgeRemovedCopy(removed *removedCopy) copyCheckResult {
 			references = append(references, manifest.Run{reference}.Clip(route.Descriptor.Span)...)
 		}
 		// The failure detector does not follow the nodes that share no range with this one.
-		remaining := m.queryEvictedGenerations(route.Descriptor.ID, route.Descriptor.ListNodes())
+		remaining := m.queryHeldGenerations(route.Descriptor.ID, route.Descriptor.ListNodes())
 		lastCopies = append(lastCopies, copies.selectLastCopies(references, remaining)...)
 	}
 	if !m.needsSpaceOfRemovedCopies() {

@@ -159,9 +159,12 @@ func TestKnownIssueDecommissionOfSilentNodeDropsLastCopies(t *testing.T) {
 			c.KillNode(holder)
 		}
 		c.RequireNoError(admin.DecommissionNodes(c.Router, []keyspace.NodeID{holderID}, nil, c.GetDeadline()))
-		if isHolderSilent {
+		// In the seconds before it exits, a returning node can still have the object rebuilt.
+		if c.Bucket.SetFaults(objstore.Faults{IsDown: true}); isHolderSilent {
 			c.StartNode(holder)
 		}
+		c.Sleep(quietPeriod)
+		c.Bucket.SetFaults(objstore.Faults{})
 		c.Sleep(time.Minute)
 		return c.Router.Execute(kv.Request{Kind: kv.KindGet, Key: []byte("e")}, c.Now().Add(30*time.Second)).Status != kv.StatusOK
 	})
@@ -197,6 +200,27 @@ func TestReplicaThatSnapshotReplacesRebuildsLostObject(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The lagging member has evicted nothing, but never got the table's writes.
+func TestLaggingMemberDoesNotCountAsHolder(t *testing.T) {
+	runCluster(t, withoutErrorLogs, func(c testCluster) {
+		route, holder := c.describeRange(leftKey), c.findFollower()
+		nodeIDs := slices.DeleteFunc(route.Descriptor.ListNodes(), func(id keyspace.NodeID) bool { return id == route.Leader || id == holder.GetNodeID() })
+		lagging := c.findMember(nodeIDs[0])
+		restoreMessages := c.cutReplica(lagging, leftID)
+		c.uploadGeneration(func() { c.PutValue("uploaded", "e", "f") })
+		_, err := router.CallNode(c.Router, nodeapi.EvictSpan, route.Leader, nodeapi.EvictRequest{Span: keyspace.UserSpan}, c.GetDeadline())
+		c.RequireNoError(err)
+		target := c.AddNode()
+		c.WaitUntil("the node is ready", target.IsReady)
+		c.Sleep(quietPeriod)
+		c.deleteNewestObject()
+		c.RequireNoError(c.moveReplica(holder.GetNodeID(), target.GetNodeID()))
+		c.Sleep(quietPeriod)
+		c.RequireContents()
+		restoreMessages()
+	})
 }
 
 func TestMoveAfterImportRebuildsLostObject(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
 	"github.com/curlew-grid/tierkv/internal/routing/importapi"
+	"github.com/curlew-grid/tierkv/internal/routing/snapshotapi"
 	"github.com/curlew-grid/tierkv/internal/storage/manifest"
 )
 
@@ -218,6 +219,21 @@ func TestSnapshotIsRebuiltFromHotCopies(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A range records only its last barriers, and a merge only those of both sides.
+func TestKnownIssueSnapshotWithoutRecordedBarrierIsNotRebuilt(t *testing.T) {
+	nodetest.RunKnownIssue(t, nodetest.Options{LogLevel: slog.LevelError + 1}, "the object is lost", func(c *nodetest.Cluster, isMerged bool) bool {
+		c.SplitAt("m")
+		c.PutValue("before", "m/1")
+		stored := uploadTable(c, "m/1")
+		_, err := c.NewSnapshotClient().CreateSnapshot(snapshotapi.CreateOptions{Name: "bill", Prefix: "m/", TTL: time.Hour}, nil)
+		if c.RequireNoError(err); isMerged {
+			c.MergeAt("m")
+		}
+		deleteTable(c, stored)
+		return c.CollectGarbage().LostObjects > 0
+	})
 }
 
 func TestLostObjectOfSnapshotIsReported(t *testing.T) {
