@@ -36,4 +36,6 @@ Jitter made no difference. A claim that yields without a limit was better (4 of 
 
 **Limit.** A bucket that fails at random can fail every request of 10 s, so no rule excludes a lapse. It refuses requests and loses nothing.
 
+A later sample of 1,442 schedules had no lapse, so there was none to trace. The test's schedule is fixed for a given commit.
+
 **Test.** `TestOneShortBodyCostsLeaseRenewalNoSubstitute`. The rates come from the case `errors` of the first test, with consecutive seeds from 0.
