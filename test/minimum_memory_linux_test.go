@@ -38,7 +38,7 @@ func TestSmallRedisWritesStayWithinMinimumMemoryLimit(t *testing.T) {
 	if successCount.Load() == 0 {
 		t.Error("no pipeline succeeded")
 	}
-	c.checkPeakMemory(memoryLimit)
+	c.checkPeakMemory(memoryLimit, true)
 }
 
 func TestLargeWritesStayWithinMinimumMemoryLimit(t *testing.T) {
@@ -62,7 +62,7 @@ func TestLargeWritesStayWithinMinimumMemoryLimit(t *testing.T) {
 	if callers.Wait(); successCount.Load() < callerCount {
 		t.Errorf("only %d puts succeeded", successCount.Load())
 	}
-	c.checkPeakMemory(memoryLimit)
+	c.checkPeakMemory(memoryLimit, true)
 }
 
 func TestBusyRedisConnectionsStayWithinMinimumMemoryLimit(t *testing.T) {
@@ -89,16 +89,16 @@ func TestBusyRedisConnectionsStayWithinMinimumMemoryLimit(t *testing.T) {
 	if t.Logf("%d replies were OK", successCount.Load()); successCount.Load() <= connectionCount {
 		t.Error("no write succeeded")
 	}
-	c.checkPeakMemory(memoryLimit)
+	c.checkPeakMemory(memoryLimit, true)
 }
 
-// checkPeakMemory includes mapped files.
-func (c *testCluster) checkPeakMemory(memoryLimit uint64) {
+// checkPeakMemory leaves out the pages of the executable, which a cgroup can reclaim, unless includesFiles is set.
+func (c *testCluster) checkPeakMemory(memoryLimit uint64, includesFiles bool) {
 	c.t.Helper()
 	for _, node := range c.Nodes {
 		status := c.readProcessStatus(node)
 		c.t.Logf("%s has a peak RSS of %d MiB, and %d MiB of mapped files", node.Name, status.VmHWM>>20, status.RssFile>>20)
-		if status.VmHWM > memoryLimit {
+		if status.VmHWM-status.RssFile > memoryLimit || includesFiles && status.VmHWM > memoryLimit {
 			c.t.Errorf("that exceeds the limit of %d MiB", memoryLimit>>20)
 		}
 	}

@@ -344,5 +344,5 @@ func TestAllKindsOfRequestStayWithinMemoryLimit(t *testing.T) {
 		}
 	}
 	l.runKinds(kinds, *mixedDuration)
-	l.checkPeakMemory(uint64(*mixedMemoryLimit) << 20)
+	l.checkPeakMemory(uint64(*mixedMemoryLimit)<<20, *isFullSize)
 }

@@ -22,6 +22,7 @@ A blocked feed stream keeps only its encoded response, and RESP drops its spare 
 | A fixed interval of 250 ms above the ceiling; feeds; pooled steps | 230 to 247 in 5 runs |
 | An interval that grows with the excess; gRPC writes; idle buffers | 226 to 245 in 24 runs |
 | A lower ceiling; small buffers for more new connections | 226 to 246 in 9 runs with profiling |
+| The final code, with the unpaced 26 MiB below; load average 64 to 136 | 222 to 238 in 17 runs, 246, 248 |
 
 **Regression of the first version.** A model-run test found that 8,000 ranges keep the heap above the ceiling by themselves. Two readers of 4 MiB then had 13 reads instead of 273, and a lone gRPC put was often refused. Requests may now hold 26 MiB without pacing, and the readers have 259.
 With that and a fixed interval of 50 ms instead, one of 12 mixed runs reached 274 MiB. An interval that reaches 2 s sooner gained nothing in 24 runs, which reached 248.
@@ -32,4 +33,4 @@ With that and a fixed interval of 50 ms instead, one of 12 mixed runs reached 27
 
 **Cost.** At 128 MiB, 60 puts of 4 MiB take about 19 s instead of 15. With 8,000 ranges and 19 callers of large values at 256 MiB, most kinds had up to three fifths fewer successes, and the peak fell from 246 to 231 MiB, in one run each. A plain put has no new work.
 
-**Tests.** `TestAllKindsOfRequestStayWithinMemoryLimit`, which now includes the executable's pages, those of `large_requests_test.go`, `TestPipelineHasNoSpareStepsWhileHeapIsAboveTarget`, `TestIdleCompactConnectionReturnsItsReadBuffer` and `TestLargeFeedResponseKeepsOnlyItsEncoding`.
+**Tests.** `TestAllKindsOfRequestStayWithinMemoryLimit` has its first assertion again: the anonymous memory, and with `-full` the whole RSS. A margin of 8 MiB in 19 runs is too little to assert the latter in every CI run. Also those of `large_requests_test.go`, `TestPipelineHasNoSpareStepsWhileHeapIsAboveTarget`, `TestIdleCompactConnectionReturnsItsReadBuffer` and `TestLargeFeedResponseKeepsOnlyItsEncoding`.

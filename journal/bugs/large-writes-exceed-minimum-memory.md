@@ -26,7 +26,7 @@ On four cores the leader's anonymous memory fell from 131 to 112 MiB, in one run
 60 puts now peak at 111 to 114 MiB, and the anonymous memory of 100 at 75 MiB. Over 300 puts, some node reached 125 to 143 MiB in five runs, of which 40 MiB are the executable; profiles showed WAL groups of several values.
 A gRPC batch of 32 MiB exists as frames and as decoded values, and takes 138 to 145 MiB. At 256 MiB, 3,000 busy RESP connections and 900 gRPC clients took 264 MiB.
 
-**Third partial fix.** With [pacing by the heap](large-requests-ignore-the-heap.md), 60 puts peak at 106 to 112 MiB in 11 runs. 300 reached 123 to 128 in three runs with a lower ceiling, which is no margin.
+**Third partial fix.** With [pacing by the heap](large-requests-ignore-the-heap.md), 60 puts peak at 109 to 120 MiB in 23 runs. 300 reached 123 to 128 in three runs with stricter pacing, which is no margin.
 The batch of 32 MiB remains: gRPC holds its frames until the decoder returns, so 64 MiB and the executable leave 24 for the node. It needs a decoder that takes frames as they arrive, which gRPC has no interface for.
 
 **Tests.** `TestLargeWritesStayWithinMinimumMemoryLimit` checks the RSS after 60 puts. `TestKnownIssueLargestBatchesExceedMinimumMemoryLimit` is expected to fail.
