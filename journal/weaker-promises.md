@@ -45,7 +45,7 @@ Model-run comparisons had listed the promises that 0.3 and 0.4 weakened, and the
 | `status` always has the time until refusal | Conflict | Without a measurement it [showed a wrong figure](bugs/status-figures-mislead.md). |
 | One node's fault fails no other probe | Restored for a failure; conflict for a cut link or lag | `TestNodesServeWhileLargestZoneIsDown`. Passing probes [allow a restart that stops ranges](bugs/probes-pass-with-a-full-disk.md). |
 | `gc run` succeeds beside a silent range | Loss | Its point could [revive deleted keys](bugs/failed-upload-omits-range-deletion.md). |
-| A deletion ends `objects_lost`; all hot tables rebuild | Restored for snapshots; otherwise open | `TestSnapshotIsRebuiltFromHotCopies`; `LostObjectOutlastsPrefixDeletions`, `OldJoinedTableIsNotRebuiltAfterExpiry` |
+| A deletion ends `objects_lost`; all hot tables rebuild | Restored for most snapshots; otherwise open | `TestSnapshotIsRebuiltFromHotCopies`; `SnapshotWithoutRecordedBarrierIsNotRebuilt`, `LostObjectOutlastsPrefixDeletions`, `OldJoinedTableIsNotRebuiltAfterExpiry` |
 | One node with the bucket uploads; a node on a copy stops alone | Loss | [Uploads went to a copy](bugs/cold-data-moves-to-bucket-copy.md); `OnlyNodeWithBucketUploadsNothing` |
 | All requests slow down under throttling | Restored | Under a limit on the total rate, [all prefixes share the smaller window](bugs/throttled-prefix-shrinks-window.md). |
 | A missing bucket stops a node before its start | Conflict | It stops moments later, with the same code. Waiting [delayed restarts in an outage](bugs/silent-bucket-delays-start.md). `TestRestartDoesNotWaitForSlowBucketCheck` |
@@ -142,4 +142,6 @@ These come from `git diff 8c686dcd -- README.md docs` and the changelog. Sentenc
 | An export of lost writes takes any space | It counts against the disk limit | [A blocked repair](bugs/late-return-exports-merged-ranges.md) |
 | An upgraded node serves its hot data at once | After one comparison with the bucket | [Gaps in hot data](bugs/increment-omits-backfilled-tables.md) |
 | A rolling upgrade from 0.3; `--confirm-nodes-stopped` and `--cluster-version 3` | Only from a finalized 0.4; both are refused | No single fix: a release runs [two cluster versions](cluster-version-5.md) |
+| A decommission always ends | It waits while the node has the last copies of a lost object | [Last copies](bugs/move-drops-last-copies.md) |
+| A refused import changes nothing | With `--allow-deleted-keys`, an interrupted one stays open, and some reads use the bucket (`CanceledImportHidesHotCopies`) | [Revived erasures](bugs/erasure-while-import-reads-files.md) |
 | The examples' format | Another | [Wrong bills](bugs/example-bill-has-wrong-totals.md) |
