@@ -107,3 +107,5 @@ One run each from seed 1, without a profile. The first three were found by the c
 ## Reused table files
 
 Overwriting a deferred file that still has a live table failed at seed 30.
+
+**Before 0.5,** the deletion without the ownership token went unfound again for over ten minutes of seeds. The fault's copy is pinned, and a pinned cluster now keeps everything old, so it had nothing to delete. The fault now unpins it first, and 18 of 60 seeds of the profile `copies` find the bug. The replacement for the snapshot barriers no longer compiled, and is updated.

@@ -157,6 +157,10 @@ func (p *clusterCopy) runNodes(faultName string, duration time.Duration) {
 			if client.Execute(kv.Request{Kind: kv.KindDelete, Key: key}, process.Now().Add(time.Second)).Status == kv.StatusOK {
 				c.coverage["state: a copy accepted a write"]++
 			}
+			// A pinned copy would find nothing to delete.
+			if p.takeover != nil && gc.UnpinObjects(client, process.Now().Add(time.Second)) != nil {
+				continue
+			}
 			// Only the effects on the original matter.
 			_, _ = gc.RunCollection(client, 0, process.Now().Add(time.Second))
 		}
