@@ -30,7 +30,7 @@ Sending only with 6.5 s left gave 5 of 200, with up to 531. That was left out: i
 With half of the CPU time, 2 of 200 schedules had 13 and 79. With a third, one of those two had a finding before the loss: at the start of the overload, a node compared its wait with reports that its stalled peers had not renewed.
 Discounting old reports would also blind a slow node, which reads them late, so that was not built.
 
-**Tests.** `TestCPULossInOverloadKeepsOutcomes`, which allows unknown outcomes in 1 of 5 schedules with half of the CPU time and in 4 of 20 with a third (with one schedule each, it failed for about one change in 14), and `TestThrottleReopensAlthoughSlowDiskKeepsLatencyHigh`.
+**Tests.** `TestCPULossInOverloadKeepsOutcomes`, which allows unknown outcomes in 1 of 5 schedules with half of the CPU time and in 4 of 20 with a third (with one schedule each, it failed for about one change in 14). Its second reader called that weaker for each schedule, so none may have more than 600. Also `TestThrottleReopensAlthoughSlowDiskKeepsLatencyHigh`.
 `TestKnownIssueCPULossInOverloadLosesOutcomes` shows the remainder with a quarter. Of 200 schedules, 52 had unknown outcomes: 3 to 979, and once 1,819.
 Most of those 1,819 were submitted before the loss, waited in the queue, and were then sent to nodes that had nearly stopped answering. The test's bound of 1,600 for the first such schedule therefore failed for about one change in 50.
 It now bounds the median of the first three by 1,200; the old throttle had at least 2,763 in every run.

@@ -130,13 +130,17 @@ func countUnknownAfterCPULoss(t *testing.T, slowdown int, seed uint64) (unknownC
 func TestCPULossInOverloadKeepsOutcomes(t *testing.T) {
 	testcheck.SkipUnlessLong(t)
 	t.Parallel()
+	const maxUnknownCount = 600
 	// 1% and 6% of the schedules have unknown outcomes (journal/bugs/cpu-loss-in-overload.md).
 	for _, test := range []struct{ slowdown, seedCount, maxFailureCount int }{{2, 5, 1}, {3, 20, 4}} {
 		var failureCount atomic.Int64
 		t.Run(fmt.Sprint(test.slowdown), func(t *testing.T) {
 			for seed := range uint64(test.seedCount) {
 				t.Run(fmt.Sprint(seed), func(t *testing.T) {
-					if t.Parallel(); countUnknownAfterCPULoss(t, test.slowdown, seed) > 0 {
+					t.Parallel()
+					if count := countUnknownAfterCPULoss(t, test.slowdown, seed); count > maxUnknownCount {
+						t.Errorf("%d unknown outcomes, expected at most %d", count, maxUnknownCount)
+					} else if count > 0 {
 						failureCount.Add(1)
 					}
 				})
