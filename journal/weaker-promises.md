@@ -144,4 +144,17 @@ These come from `git diff 8c686dcd -- README.md docs` and the changelog. Sentenc
 | A rolling upgrade from 0.3; `--confirm-nodes-stopped` and `--cluster-version 3` | Only from a finalized 0.4; both are refused | No single fix: a release runs [two cluster versions](cluster-version-5.md) |
 | A decommission always ends | It waits while the node has the last copies of a lost object | [Last copies](bugs/move-drops-last-copies.md) |
 | A refused import changes nothing | With `--allow-deleted-keys`, an interrupted one stays open, and some reads use the bucket (`CanceledImportHidesHotCopies`) | [Revived erasures](bugs/erasure-while-import-reads-files.md) |
+| Python leaves a silent node after 6 s | After up to 60 s for large requests | [Slow links](bugs/python-ping-waits-behind-large-put.md) |
+| An overloaded node keeps its leaderships, and refuses within 250 ms | A slow one gives them up; a Go call with over 15 s left first waits 7.5 s | [An unrelieved node](bugs/overloaded-peers-relieve-no-slow-node.md) |
+| The removal bounds ignore exports of lost writes | No cycle deletes data while one is pending | [Evicted writes](bugs/lost-writes-export-is-incomplete.md) |
+| `feed read` only appends | It removes a cut batch, and repeated lines can differ in spaces | [Divided writes](bugs/power-loss-divides-write-in-feed-file.md) |
 | The examples' format | Another | [Wrong bills](bugs/example-bill-has-wrong-totals.md) |
+
+The final check's reader also found these, which the changelog or the manual states. They were not traced to single fixes:
+
+- After finalization, a client of 0.4 cannot revive keys, join an import of 0.5, or read a cursor above 5 MiB.
+- `gc run` exits with 1 in two more cases, and a pin refuses `snapshot delete`.
+- `restore` and `recover cluster` replace a target's paused retention rules.
+- `batch write --atomic` stops at a change of key-group rules, and `--uncertain-keys` is needed after a possibly aborted `recover span`.
+- Under open imports, range deletions are refused from half of a node's limit.
+- Four inputs are now refused: a foreign part in an export's directory, `range move` to one address, `if_value=None`, and a contradictory Parquet annotation.
