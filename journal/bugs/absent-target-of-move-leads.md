@@ -22,7 +22,7 @@ A learner leads only after that entry's commit, so a witness has the entry. A le
 **Cost.** From the entry of a joint configuration until its end, the reboot of a member takes 2 s longer and causes one more election if a source or target is absent. If a second voter has lost power too, the range waits for that node or for `node confirm-disk`.
 The answer has a new CBOR field, which earlier releases ignore. They do not send it, so the first case remains until the witnesses are upgraded.
 
-**Not examined.** A witness answers with its applied members if it cannot apply a committed change within its timeout. A learner that no answer names is not awaited.
+**Later.** A learner that no answer names was still not awaited: see [unapplied-move-hides-leader.md](unapplied-move-hides-leader.md).
 
 **Rerun.** On real processes, the put was acknowledged in five runs of each build, since the handover selects D at random. It was lost in all five before the fix, and in none after it.
 

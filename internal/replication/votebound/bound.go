@@ -70,6 +70,10 @@ func ComputeBound(
 	}) || hasDemotedLearner(newest.Replicas, local.Replicas, rangeID, answers)
 	var learners []keyspace.NodeID
 	for _, answer := range answers {
+		// A committed change lies between newest and this joint configuration. It may add a member that leads and that no answer names.
+		if answer.Replicas[rangeID].PendingJointVersion > newest.ConfigVersion+1 {
+			staleWitnesses = append(staleWitnesses, answer.NodeID)
+		}
 		if answer.Replicas[rangeID].IsComplete {
 			completeWitnesses = append(completeWitnesses, answer.NodeID)
 		}
@@ -77,6 +81,7 @@ func ComputeBound(
 			learners = append(learners, answer.NodeID)
 		}
 	}
+	areMembersKnown := len(staleWitnesses) == 0
 	for _, answer := range answers {
 		switch member, isMember := newest.FindReplicaOnNode(answer.NodeID); {
 		case !isMember || member.Role == keyspace.RoleLearner:
@@ -86,7 +91,7 @@ func ComputeBound(
 			floor.Last, witnesses = answer.Replicas[rangeID].Floor.Last, append(witnesses, answer.NodeID)
 			respondents := slices.Concat(witnesses, learners)
 			needsLearners := mayLearnerLead && mayLearnerBeElected(&newest, rangeID, answers, witnesses)
-			if meetsBothSides(completeWitnesses) && !mayCountEarlierBoot(nodeID, &newest, respondents, needsLearners) {
+			if areMembersKnown && meetsBothSides(completeWitnesses) && !mayCountEarlierBoot(nodeID, &newest, respondents, needsLearners) {
 				if staleWitnesses = ListStaleWitnesses(nodeID, newest.Replicas, answers, respondents, completeWitnesses); len(staleWitnesses) == 0 {
 					if mayCountEarlierBoot(nodeID, &newest, respondents, mayLearnerLead) {
 						// An absent learner can use no forgotten acknowledgement, but may be a candidate with a forgotten vote.

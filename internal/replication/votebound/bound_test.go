@@ -244,6 +244,25 @@ func TestAnswersBeforeIncompleteLearnerThatMayLeadAreStale(t *testing.T) {
 	}
 }
 
+func TestFloorIsUnknownWhileNoAnswerHasMembersBeforeJoint(t *testing.T) {
+	const rangeID = 2
+	members := []keyspace.Replica{{ID: 1, NodeID: 1}, {ID: 2, NodeID: 2}, {ID: 3, NodeID: 3}}
+	known := consensus.VoteLowerBound{Term: 6, Last: consensus.Position{Term: 6, Index: 20}}
+	for pendingJointVersion, expected := range map[keyspace.ConfigVersion]Bound{
+		2: {Floor: known, IsSufficient: true},
+		3: {Floor: consensus.VoteLowerBound{Term: 7, Last: consensus.UnknownPosition}, StaleWitnesses: []keyspace.NodeID{3}},
+	} {
+		evidence := ReplicaEvidence{Floor: known, ConfigVersion: 1, Members: members, IsComplete: true}
+		answers := []PeerEvidence{{NodeID: 2, Replicas: map[keyspace.RangeID]ReplicaEvidence{rangeID: evidence}}}
+		evidence.PendingJointVersion = pendingJointVersion
+		answers = append(answers, PeerEvidence{NodeID: 3, Replicas: map[keyspace.RangeID]ReplicaEvidence{rangeID: evidence}})
+		floor, isSufficient, staleWitnesses := ComputeBound(1, rangeID, keyspace.Descriptor{}, answers)
+		if floor != expected.Floor || isSufficient != expected.IsSufficient || !slices.Equal(staleWitnesses, expected.StaleWitnesses) {
+			t.Errorf("PendingJointVersion %d: the results are %+v, %t and %v, expected %+v", pendingJointVersion, floor, isSufficient, staleWitnesses, expected)
+		}
+	}
+}
+
 func TestFloorNeedsAnswerOfDemotedVoter(t *testing.T) {
 	const rangeID = 2
 	known := consensus.VoteLowerBound{Term: 6, Last: consensus.Position{Term: 6, Index: 20}}
