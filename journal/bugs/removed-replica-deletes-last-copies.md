@@ -21,6 +21,10 @@ A removed copy counts as evictable. It goes like a member's table in an urgent e
 
 The same test found that a lagging member counted as the holder of writes that it never got, since it had evicted none. A member now also says which uploads it has applied (`TestLaggingMemberDoesNotCountAsHolder`).
 
+It also found that the export deleted the copy on an idle node. Exports lower the disk limit, and their budget reached above the level of an urgent eviction. With 96 MiB of 256, half of the keys were exported and the rest deleted. While the bucket refused PUTs, whole copies that could have been rebuilt went the same way.
+An export now stops where the copies and full caches would make eviction urgent, and the space of exports counts as free when the node decides to delete a copy (`TestRemovedCopyOutlastsItsExport`). The first rule alone lets later writes delete a partly exported copy, and the second alone leaves the node in an urgent eviction.
+So a copy above about a third of the limit is kept without an export, and a node with both a copy and exports refuses writes sooner. A failed PUT still starts an export: the calls flatten their errors to text, and the export no longer costs the copy.
+
 **Rejected.** Keeping the replica itself blocks a new one of its span. Letting the leader ask all nodes makes each failed rebuild wait for the dead ones.
 
 **What it does not cover.** The copy backs only the tables in its log. A later one was written from intact inputs after the node fell silent, so the loss of that one equals a loss after an eviction.

@@ -70,8 +70,10 @@ func (m *Manager) refreshDiskLimit() (ballastBytes int64, err error) {
 		// An operator may have deleted them.
 		m.measureExports()
 	}
-	exportBytes := m.GetExportBytes()
-	m.disk.SetLimit(diskbudget.ChooseLimit(configured, usableBytes, m.budget.retiredBytes.Load()+exportBytes))
+	exportBytes, retiredBytes := m.GetExportBytes(), m.budget.retiredBytes.Load()
+	m.exports.limitWithoutExports.Store(diskbudget.ChooseLimit(configured, usableBytes+exportBytes, retiredBytes))
+	m.exports.limitWithExports.Store(diskbudget.ChooseLimit(configured, usableBytes, retiredBytes+max(exportBytes, 1)))
+	m.disk.SetLimit(diskbudget.ChooseLimit(configured, usableBytes, retiredBytes+exportBytes))
 	m.exports.countedBytes.Store(exportBytes)
 	m.disk.SetCapacity(diskbudget.ChooseLimit(totalBytes, usableBytes, 0))
 	usage := m.disk.MeasureUsage()

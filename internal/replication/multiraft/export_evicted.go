@@ -45,6 +45,8 @@ type pendingExports struct {
 	comparisonMutex *sched.Mutex
 	// byteCount is the size of LostWritesDirectory, and countedBytes what the disk limit has counted of it.
 	byteCount, countedBytes atomic.Int64
+	// These are the disk limit if LostWritesDirectory were empty, and if it had at least one byte.
+	limitWithoutExports, limitWithExports atomic.Int64
 	// blockedCount is the number of obsolete replicas that wait after a failed export.
 	blockedCount atomic.Int32
 

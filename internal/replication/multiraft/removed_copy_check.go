@@ -52,8 +52,10 @@ func (m *Manager) runRemovedCopyChecker() {
 }
 
 // needsSpaceOfRemovedCopies reports whether the node refuses work for lack of space that its replicas' tables cannot free.
+// The space of exports counts as free, since they may hold only a part of a copy.
 func (m *Manager) needsSpaceOfRemovedCopies() bool {
 	usage := m.disk.MeasureUsage()
+	usage.RaiseLimit(m.exports.limitWithoutExports.Load())
 	return usage.IsEvictionUrgent() && usage.GetEvictionTarget() > max(usage.EvictableBytes-m.removed.measureEvictableBytes(), 0)
 }
 
@@ -154,6 +156,14 @@ func (m *Manager) resolveDamage(removed *removedCopy, damaged manifest.Reference
 	return false
 }
 
+// measureExportHeadroom returns the size of a further export under which the removed copies make no eviction urgent.
+func (m *Manager) measureExportHeadroom() int64 {
+	// The limit must count all earlier exports.
+	_, _ = m.refreshDiskLimit()
+	usage := m.disk.MeasureUsage()
+	return m.exports.limitWithExports.Load() - usage.GetLimitToKeep(m.removed.measureEvictableBytes())
+}
+
 // exportRemovedCopy writes, once, what the copy has of the keys that a damaged reference still makes visible.
 func (m *Manager) exportRemovedCopy(removed *removedCopy, damaged manifest.Reference, failures []nodeapi.RemovedCopyResponse) error {
 	name := path.Join(LostWritesDirectory, fmt.Sprintf("object-%s-%d-%08x%s",
@@ -168,7 +178,9 @@ func (m *Manager) exportRemovedCopy(removed *removedCopy, damaged manifest.Refer
 	}
 	hot := removed.version.AttachDeletions(removed.Hot.Deletions).AttachFloors(damaged.GetOldestGenerations())
 	err := m.replaceExportFile(name, temporarySuffix, func(output io.Writer) error {
-		encoder := json.NewEncoder(m.newLimitedWriter(output))
+		limited := m.newLimitedWriter(output)
+		limited.remainingBytes = min(limited.remainingBytes, m.measureExportHeadroom())
+		encoder := json.NewEncoder(limited)
 		for _, failure := range failures {
 			for _, span := range failure.UnrebuiltSpans {
 				entries := failure.Deletions.Filter(hot.NewIterator(span, table.Forward), span, damaged.Table.LastDeletion, table.Forward)

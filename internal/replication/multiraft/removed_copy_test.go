@@ -305,3 +305,36 @@ func TestRemovedCopyLeavesFullDiskInOutage(t *testing.T) {
 		c.Bucket.SetFaults(objstore.Faults{})
 	})
 }
+
+// The hexadecimal export of the copy takes twice its size, in one file for each range.
+func TestRemovedCopyOutlastsItsExport(t *testing.T) {
+	const diskLimit, copyBytes = 16 << 20, 5 << 20
+	runCluster(t, withoutErrorLogs, func(c testCluster) {
+		c.PutValue("old", "c/", "c/5x", "c/x")
+		c.EvictAll()
+		c.uploadGeneration(func() { c.putUntilFailure("c/", copyBytes) })
+		c.CompactSpan(keyspace.UserSpan)
+		holder, target := c.leaveOneHolder()
+		name, content := c.deleteNewestObject()
+		c.moveWhileDown(holder, target)
+		for digit := '2'; digit <= '9'; digit++ {
+			c.SplitAt("c/" + keyspace.Key(digit))
+		}
+		holder.DiskLimit = diskLimit
+		c.StartNode(holder)
+		c.Sleep(2 * time.Minute)
+		load := holder.GetHost().GetNodeLoad()
+		if !c.hasUncheckedCopies(holder) || !c.hasProblem("exports_kept") || load.DiskBytes > load.DiskLimit/2 {
+			t.Fatalf("the node uses %d of %d bytes with the problems %v, expected its copy, an export, and half free for caches and writes",
+				load.DiskBytes, load.DiskLimit, c.GetStatus().ListProblems())
+		}
+		// Only the exports make eviction urgent under this limit.
+		holder.DiskLimit = diskLimit * 9 / 16
+		c.restartNode(holder)
+		if c.Sleep(2 * time.Minute); !c.hasUncheckedCopies(holder) {
+			t.Fatal("the node has deleted its copy, expected the exports not to displace it")
+		}
+		c.Bucket.SetObject(name, content)
+		c.WaitUntil("the copy is deleted", func() bool { return !c.hasUncheckedCopies(holder) })
+	})
+}

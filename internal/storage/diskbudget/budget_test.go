@@ -146,3 +146,21 @@ func TestSpareTablesDoNotStopACatchUp(t *testing.T) {
 		t.Error("IsNearPassingPeak is true at a peak of 86% that includes the spares")
 	}
 }
+
+func TestRaisedLimitForgetsOnlyAvoidedRefusals(t *testing.T) {
+	for _, test := range []struct {
+		limit, refusedBytes int64
+		shortage            State
+		isUrgent            bool
+	}{
+		{testLimit, percentBytes, AtLimit, true},
+		{2 * testLimit, percentBytes, Full, false},
+		{2 * testLimit, 2 * testLimit, Normal, true},
+		{2 * testLimit, 0, OutOfSpace, true},
+	} {
+		usage := Usage{Limit: testLimit, RefusedBytes: test.refusedBytes, Shortage: test.shortage}
+		if usage.RaiseLimit(test.limit); usage.IsEvictionUrgent() != test.isUrgent {
+			t.Errorf("IsEvictionUrgent() is %t for %+v, expected %t", !test.isUrgent, test, test.isUrgent)
+		}
+	}
+}

@@ -11,6 +11,8 @@ const (
 	diskSharePercent = 90
 	maxBallastBytes  = 32 << 20
 	smallDiskBytes   = 512 << 20
+	// The caches take at most these shares of the limit.
+	blockCachePercent, metadataCachePercent = 10, 20
 )
 
 // ChooseLimit lowers the configured limit to what the disk can hold, so that a disk that others fill gives refusals
@@ -34,5 +36,5 @@ func ChooseBallastSize(configured int64) int64 {
 func ChooseCacheLimits(limit, blockSetting, metadataSetting int64) (blockBytes, metadataBytes int64) {
 	// A get whose filters are not local costs a GET for each run, but a small disk needs the space for writes.
 	minMetadataBytes := min(max((limit-smallDiskBytes)/5, limit/24), limit/8)
-	return min(blockSetting, limit/10), min(max(metadataSetting, minMetadataBytes), limit/5)
+	return min(blockSetting, limit/(100/blockCachePercent)), min(max(metadataSetting, minMetadataBytes), limit/(100/metadataCachePercent))
 }

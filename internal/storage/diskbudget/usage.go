@@ -211,6 +211,26 @@ func (u *Usage) GetEvictionTarget() (byteCount int64) {
 	return byteCount
 }
 
+// GetLimitToKeep returns the lowest limit under which keptBytes of the evictable bytes make no eviction urgent,
+// even with the largest caches.
+func (u *Usage) GetLimitToKeep(keptBytes int64) int64 {
+	return (u.getStoredBytes() - u.CacheBytes - u.EvictableBytes + keptBytes) * 100 / (retainedLevel - margin - blockCachePercent - metadataCachePercent)
+}
+
+// RaiseLimit assumes limit if it is higher, and forgets the refusals that it would have avoided.
+func (u *Usage) RaiseLimit(limit int64) {
+	if limit <= u.Limit {
+		return
+	}
+	u.Limit = limit
+	if u.getLastingBytes()+u.RefusedBytes <= u.getShare(peakLevel-margin) {
+		u.RefusedBytes = 0
+	}
+	if u.Shortage < OutOfSpace {
+		u.Shortage = Normal
+	}
+}
+
 // IsEvictionUrgent reports whether the node refuses some work until it has evicted.
 func (u *Usage) IsEvictionUrgent() bool {
 	return u.getStoredBytes() > u.getShare(retainedLevel-margin) || u.RefusedBytes > 0 || u.GetState() >= AtLimit
