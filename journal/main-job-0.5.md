@@ -1,9 +1,9 @@
 # Where the main job's time goes in release 0.5
 
-The aim was 1,100,000 puts/s at a p99 of 20 ms on 12 cores. **It is missed.** 950,000 now has a p99 of 15 to 27 ms, against 36 to 2,212 ms for 0.4. 1,100,000 overloads both.
+The aim was 1,100,000 puts/s at a p99 of 20 ms on 12 cores. **It is missed.** In the [final runs](#final-runs), 950,000 has a p99 of 13 to 173 ms, against 174 to 5,079 ms for 0.4, and **800,000 has a worse p99 than with 0.4**. 1,100,000 overloads both. The other sections measure earlier builds.
 **CPU per put at equal rates has not fallen.** The changes saved about 1 µs, and the [extra processors](extra-processors.md) spend that on a shorter tail.
 
-## Runs
+## Runs before the bug fixes
 
 `bench layout dense --rate 800000 --duration 15s --age 36000000 --then-rates 950000,1100000,1100000`, with `gc_interval=1m`, `gc_grace=10s` and `recovery_points=1`, on a quiet 32-core AMD EPYC machine.
 The nodes were on its one disk, and the bucket on tmpfs. That placement is a change of method, and no gain: 0.4 got it through a `--node-program` that moved the files of `s3sim`. Each build used its own load generator, and 0.5's is a little cheaper.
@@ -118,3 +118,35 @@ One without the extra processors had 64 ms to 8.3 s at 950,000, with up to 26% o
 
 The three overloaded runs had intervals of 5 s with 890 to 1,730 ms of discards a second, and the others at most 280, with the same code for freeing tables.
 That time adds up concurrent requests, of which an urgent pass has 32. Whether discards prolong an overload is still not separated.
+
+## Final runs
+
+`8c686dcd` (0.4) and `a2c504aa` alternated three times, 0.4 first, with the command and placement of the first section, on a 32-core AMD EPYC virtual machine that ran nothing else. No run was repeated or left out, and none had an error or a wrong answer. Later commits were not timed.
+The host was shared: the machine's CPUs waited for it for 8.1, 10.1 and 1.9 s in the runs of 0.4, and for 14.1, 1.7 and 4.9 s in those of 0.5. A run took 147 to 173 s, and 2,124 to 2,408 s of CPU.
+
+| Age, million puts | Offered | 0.4: put p99, ms | 0.5 | 0.4: µs per put | 0.5 | 0.4: acknowledged, thousands | 0.5 |
+|---|---|---|---|---|---|---|---|
+| 0 | 800,000 | 19, 36, 19 | 21, 35, 38 | 10.7, 10.9, 11.0 | 11.1, 9.9, 10.8 | All | All |
+| 12 | 800,000 | 10, 9, 10 | 9, 8, 9 | 11.5, 11.6, 11.6 | 12.2, 11.3, 11.8 | All | All |
+| 24 | 800,000 | 9, 13, 47 | 59, 424, 7 | 11.5, 12.0, 11.7 | 12.1, 11.1, 11.7 | All | All |
+| 36 | 800,000 | 27, 14, 10 | 25, 317, 37 | 11.3, 11.9, 11.9 | 12.5, 10.9, 10.9 | All | All |
+| 48 | 950,000 | 5,079, 174, 381 | 173, 23, 13 | 11.6, 10.6, 9.7 | 10.7, 10.8, 11.0 | 710, 950, 949 | All |
+| 62 | 1,100,000 | 11,010, 778, 451 | 1,958, 3,621, 774 | 13.4, 10.0, 9.7 | 10.6, 9.8, 9.9 | 672, 1,059, 1,099 | 1,015, 979, 1,054 |
+| 79; 75 in 0.4's first run | 1,100,000 | 13,959, 3,883, 6,291 | 2,163, 34, 934 | 12.9, 11.0, 10.6 | 11.1, 10.0, 10.6 | 726, 899, 970 | 985, 1,100, 1,068 |
+
+| Age | 0.4: put p50, ms | 0.5 | 0.4: hot get p99, ms | 0.5 | 0.4: nodes' cores waiting for the disk, % | 0.5 | 0.4: idle, % | 0.5 |
+|---|---|---|---|---|---|---|---|---|
+| 0 | 2.9, 3.3, 3.3 | 3.2, 2.7, 2.9 | 15, 32, 13 | 8, 8, 9 | 2, 2, 2 | 2, 2, 2 | 27, 25, 24 | 24, 33, 26 |
+| 12 | 3.2, 3.4, 3.4 | 3.3, 2.9, 3.0 | 9, 8, 9 | 8, 7, 7 | 1, 1, 1 | 1, 1, 1 | 22, 21, 21 | 17, 23, 19 |
+| 24 | 3.2, 4.0, 3.9 | 4.6, 3.0, 2.9 | 8, 10, 10 | 11, 369, 7 | 1, 2, 2 | 2, 2, 1 | 22, 18, 20 | 16, 24, 20 |
+| 36 | 4.2, 3.9, 3.6 | 3.4, 5.8, 4.6 | 10, 9, 9 | 15, 268, 10 | 3, 2, 2 | 1, 6, 4 | 25, 19, 19 | 15, 22, 23 |
+| 48 | 1,507, 12.7, 22.1 | 7.7, 3.5, 3.7 | 5,046, 180, 354 | 137, 12, 11 | 13, 6, 11 | 6, 1, 1 | 20, 11, 13 | 10, 13, 11 |
+| 62 | 3,867, 33.3, 22.3 | 1,106, 48.1, 11.6 | 6,423, 737, 444 | 1,942, 3,490, 750 | 11, 7, 4 | 6, 10, 7 | 12, 5, 7 | 4, 10, 7 |
+| 79 | 2,753, 1,794, 913 | 416, 4.9, 235 | 7,897, 3,867, 3,064 | 2,114, 32, 831 | 13, 10, 10 | 7, 1, 3 | 11, 7, 8 | 4, 7, 3 |
+
+- **At 800,000, 0.5's p99 is worse:** 8 of its 12 windows exceed 20 ms, against 3 of 12 for 0.4. The 424 and 317 ms are from the run with the least wait for the host, so that wait does not explain them. The cause was not looked for.
+- At 950,000, 0.5 is better in each pair, but within 20 ms only once. The earlier 15 to 27 ms did not repeat in all runs.
+- At 1,100,000, 0.5 is worse in two pairs of the first window, and better in all three of the second.
+- The ranges of CPU per put overlap in every row.
+
+0.4 itself moved between the two sets of runs, from 33 to 171 ms to 10 to 27 ms at age 36, and from 36 to 2,212 ms to 174 to 5,079 ms at 950,000. Three runs therefore do not separate a cost of the bug fixes from the variation between runs and machines.

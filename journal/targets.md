@@ -58,7 +58,7 @@ The layouts are those of [benchmark.md](../docs/benchmark.md).
 
 | | Target | State |
 |---|---|---|
-| G1 | Dense: 1,334,000 puts/s at p99 ≤ 20 ms in every steady window; p99 ≤ 10 ms at 667,000 | Missed, as is the step of 1,100,000. With the bucket off the nodes' disk, three windows of 15 s at 950,000 had a p99 of 27, 15 and 17 ms, against 86, 36 and 2,212 for 0.4. 800,000 had 8 to 34 ms. CPU per put at equal rates is unchanged ([runs, and what stands in the way](main-job-0.5.md)). Steady windows were not measured. A later build had 26, 73 and 108 ms at 950,000 against 25, 42 and 25 for that one, and 19, 44 and 83 ms at 1,100,000 against seconds, with equal CPU per put; neither cause is known. The regression of the shape `connections` is fixed, for 14% fewer calls, and that of `bursts` did not repeat. |
+| G1 | Dense: 1,334,000 puts/s at p99 ≤ 20 ms in every steady window; p99 ≤ 10 ms at 667,000 | Missed, as is the step of 1,100,000; no rate held 20 ms in all three runs. With the bucket off the nodes' disk, windows of 15 s of `a2c504aa` had a p99 of 25, 317 and 37 ms at 800,000, which is worse than 0.4's 27, 14 and 10. 950,000 had 173, 23 and 13 ms, against 5,079, 174 and 381. 1,100,000 overloads both. No change in CPU per put is shown ([runs](main-job-0.5.md#final-runs)). Steady windows and 667,000 were not measured. The regression of the shape `connections` is fixed, for 14% fewer calls, and that of `bursts` did not repeat. |
 | G2 | Sparse: 667,000 puts/s | Missed: 667,000 had a p99 of 14 ms in a young window of 15 s, but 111 ms in a longer run. |
 | G3 | At 333,000 puts/s: put p50 3 ms, hot get p99 10 ms | Met in one young run: 2.3 and 3.7 ms. Not measured aged. |
 | G4 | One node fails: stalls of 500 ms (kill) or 1 s; p99 ≤ 20 ms within 3 s and during catch-up | Met for a kill and a pause in one young run, with stalls of 242 and 536 ms. Missed for a partition, whose catch-up had a p99 of 26 ms. |
