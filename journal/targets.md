@@ -2,52 +2,55 @@
 
 ## Bugs of release 0.4
 
-Each fix has a file in [bugs/](bugs/). "Checked" means that a second model-run test attacked the fix on real processes. † marks a fix that needs cluster version 5 for its full effect.
+Each fix has a file in [bugs/](bugs/). "Checked" means that a second model-run test attacked the fix on real processes. † marks a fix that needs cluster version 5 for its full effect. The [final check](final-check-0.5.md) has the last runs, and [weaker-promises.md](weaker-promises.md) each promise that has become weaker.
 
 | IDs | State |
 |---|---|
 | L38, L39†, L42 to L51, L53 to L58, L60† to L63, L66, L68 to L73, L75†, L76†, L77, L78, L81 | Fixed and checked. The check did not use the triggers of L42, L43, L47 and L58, or a wrong date for L68. |
 | L37 | Fixed and checked five times. Unverified copies rebuild an object only on an operator's request. The last two checks found that held copies stalled writes, and that `recover range` used them; both are repaired and were retested. |
-| L40, L41 | Fixed and checked three times. Open: `GaplessFeedExceedsAtomicWrite`, and the wrong answer `UnrecordedBatchDividesWrite`. |
+| L40, L41 | Fixed and checked four times, also with real power losses of the consumer. An edit of a cut file can still go unnoticed, as the manual says. Open: `GaplessFeedExceedsAtomicWrite`. |
 | L52†, L59† | Fixed and checked twice. Not checked: the gap at 48 MiB, and the last repair of L59, for a client of 0.4. |
-| L64, L65 | The possible parts are fixed and checked; the journal argues why the rest has no fix. |
-| L67, L82† | Fixed and checked, also the [shared read](eviction-checks.md), whose result may be 10 minutes old. Moves dropped the last hot copies of a lost object; that is repaired in part. Open: **the loss `RemovedReplicaDeletesLastCopies`**, and `TableWithTombstonesIsNotRebuiltAboveImportedKey`. |
+| L64, L65 | The possible parts are fixed and checked; the journal argues why the rest has no fix. Open: `InputAfterStopDiscardsReplies`, `StopCutsPausedPipeline`, `LongOutageCutsResumedReply`. |
+| L67, L82† | Fixed and checked, also the [shared read](eviction-checks.md), whose result may be 10 minutes old. A removed replica now [keeps its last copies](bugs/removed-replica-deletes-last-copies.md)†; its check found four further losses, of which three are repaired. Open: **the loss `DecommissionOfSilentNodeDropsLastCopies`**, which is argued but was not tried, `TableWithTombstonesIsNotRebuiltAboveImportedKey`, and `SnapshotWithoutRecordedBarrierIsNotRebuilt`, the cost of a fix for a wrong answer. |
 | L74 | Fixed and checked. A deletion that reached no survivor and no cycle is now undone with a warning also where 0.4 demanded a choice. |
-| L79 | The possible part is fixed and checked. Its original script cannot pass. |
+| L79 | The possible part is fixed and checked. Its script cannot pass. Open: **the loss `LoadedExportUndoesLaterWrites`**, for which [no fix is possible](bugs/lost-writes-export-is-incomplete.md). |
 | L80 | Fixed and checked for the WAL. The fix for checkpoints is not checked. |
 | S5 to S10 | Fixed and checked |
-| M1, M5, M6, M8 | Fixed; each script passed three times in a row. M6 still has stalled seconds, and M8 does not warm scans. |
-| M4 | Fixed, but not shown three times: its script passed once, and then failed twice at a load average of 110, with 36 and 1 failed puts. `c829263a` failed there with 133,906. |
-| M7 | Fixed in part, and checked. Leaders return to a starved node by feedback, which [24 machines](faults-on-24-machines.md) also showed. Beside idle peers it still settles near none. Open: `SteadyDelayKeepsLeadersAway`, a regression. |
-| M2 | Fixed in part ([runs](zone-return.md)). Nodes of four cores on a real disk had worst seconds of 177, 146 and 313 ms against a target of 150. The script passed twice at 60%, with worst seconds of 1.5 and 1.7 s, and not at 72%. On 24 machines a zone's loss at 1,500,000 puts/s is an overload, and its return failed 229,118 puts. Open: `OverloadedPeersRelieveNoSlowNode`. |
-| M3 | Fixed in part ([runs](power-loss-recovery.md)). The script passed once, with a stall of 9.9 s. On 24 machines the evidence takes 5 s instead of up to 47, but the backlog then fails puts for 50 s. Open: `EvidenceGrowsWithCluster`. |
-| H31, H35, H36†, H37 to H42, H44, H45, H47 | Fixed. H31's memory bound and H35 have no directed check. |
+| M1, M5, M6, M8 | Fixed; each script passed three times in a row. In a last run at a load average of 53 to 147, M1 failed with one sample at 10.2% against 10%. M6 still has stalled seconds, and M8 does not warm scans. |
+| M4 | Fixed, but never shown three times in a row. On busy hosts its script passed once and failed twice, and later failed once and passed twice, with up to 485 failed puts; `c829263a` failed 133,906. |
+| M7 | Fixed in part, and checked. Leaders return to a starved node by feedback, which [24 machines](faults-on-24-machines.md) also showed, and now also despite a steady delay. In one run a node that waited 24 ms relapsed twice and led nothing for 75 s; that has no test. |
+| M2 | Fixed in part ([runs](zone-return.md)). Nodes of four cores on a real disk had worst seconds of 177, 146 and 313 ms against a target of 150. The script passed twice at 60%, with worst seconds of 1.5 and 1.7 s, and not at 72%. On 24 machines a zone's loss at 1,500,000 puts/s is an overload, and its return failed 229,118 puts. Last it failed once and passed once on a busy host. A slow node is now [relieved in an overload](bugs/overloaded-peers-relieve-no-slow-node.md), which was not run on separate machines. Open: `OverloadedPeersRelieveNoSlowNode`, if the peers wait 500 ms or more. |
+| M3 | Fixed in part ([runs](power-loss-recovery.md)). The script passed twice, with stalls of 9.9 and 10.8 s against a target of 10. On 24 machines the evidence takes 5 s instead of up to 47, but the backlog then fails puts for 50 s. Open: `EvidenceGrowsWithCluster`. |
+| H31, H35, H36†, H37 to H42, H44, H45, H47 | Fixed. H39's scripts check an expiry before its time, and pass once they wait. H31's memory bound and H35 have no directed check. |
 | H43, H46 | Fixed in part: `ClaimOfCopyStopsMoveAfterCrash`, `IncompressibleExportKeepsMergedReplica` |
 | H6 | Refused at once; the limit stays |
 | H29, H30, H32 to H34, B24 | Fixed; each script passed three times, and H34's once. Only H30 had a check, which found that `Close` outlasted its timeout; that is repaired. |
-| H14, and one [memory budget](memory-budget.md) | Fixed in part, and checked. All kinds of request at once peak at 224 to 319 MiB with a limit of 256, instead of 948, and survived cgroups of 256 and 2,560 MiB. `BusyRedisConnectionsExceedMinimumMemoryLimit` is fixed. The test of large writes asserts only anonymous memory. A cgroup that is lowered at run time was survived once, after two kills before the last repairs. The flush before a snapshot, the cap on cores and the guard of huge pages have no test. Open: `LargestBatchesExceedMinimumMemoryLimit`, and `MixedLoadExceedsMemoryLimit`, whose test is intermittent and asserts only 1.5 times the limit. |
+| H14, and one [memory budget](memory-budget.md) | Fixed in part, and checked. All kinds of request at once peak at 222 to 248 MiB with a limit of 256 in 20 runs on a busy host, instead of 948. CI asserts that for anonymous memory, and `-full` for the whole RSS. Pacing costs up to 60% of the large requests with 8,000 ranges at 256 MiB. A cgroup that is lowered at run time was survived once. Open: `LargestBatchesExceedMinimumMemoryLimit`; two cases of its row have only scripts. |
 | B23, B25† to B36, B38 to B43† | Fixed. B40 doubles the time of a snapshot under steady range deletions. |
 | B37 | Gone with the support for nodes of 0.3 |
 | Earlier known issues, fixed | `WaitingPipelinesConsumeCPU`, `CrashDiscountsAbsentWitness`, `WitnessOfMovedPeerIsRefused` (no check on real processes), `CheckedSplitFollowsAbortedRestore`, `LaggingFullNodeBlocksKeyRotation`, `SlowClientsKeepLargeBatchesQueued`, `SlowReadersShortenMixedPipelines`. `WritesStopBelowDiskLimit` is resolved by stating one exact backlog limit; files still stop near 70% of `disk_limit`, and a feed overshoots by the memtables' size. |
 | Fixed in part, with a narrower row | `UnsplitReplicaBlocksRightHalf`†, `StopCutsLongPipeline`, `SplitsExceedLimitOfSmallFollower`, `UnreadableKeysDelayTheNextPart`, `UnreadableObjectsFailOtherColdKeysOfABatch`, `SuddenThrottleFailsSingleReads`, `CPULossInOverloadLosesOutcomes`. Two further steps for the pipelines caused regressions and were undone. |
-| Open, with an attempt or an argument in bugs/ | `RepairWaitsAfterPowerLoss`, `InheritedWritesExceedBallast`, `UpgradeNeedsFreeInodes`, `SlowWitnessStallsFullDisks`, `LateHalfCloseCountsAsTimeout`, `LostObjectOutlastsPrefixDeletions`. No second model has checked those arguments. `OldJoinedTableIsNotRebuiltAfterExpiry` was not tried. |
-| Outages that only the journal had | Fixed: a repair plan that kept a dead node, a slow `snapshot list`, and Raft snapshots that restarted at their first byte. In part: lapsing leases on a throttled bucket (1 of 1,200 schedules, so its test can still fail), and overflow objects on a slow bucket. |
-| New and open, without tests | Regressions: 40 slow senders starve other large frames at 256 MiB (the FIFO of the large input pool in `stream_input.go`), and a resumed `MGET` is cut at a lost quorum. Also a slow TLS pipeline at a stop (`detectStream`). |
-| New in the Go client | Fixed and checked: `Put` after `Close`, a busy key at the disk limit, and three failures of a backlog on a slow link. New and open: Python's keepalive on a slow link. |
-| Bugs without scripts | The first `status` after a kill, four items of the status page and the log line for another cluster are fixed. Open without tests: sizes after a split, the "refused" count, a bucket outage shown as `unavailable`, the probe writes of `bench meters`, and the changelog's note for 0.1. |
+| Open, with an attempt or an argument in bugs/ | `RepairWaitsAfterPowerLoss`, `InheritedWritesExceedBallast`, `UpgradeNeedsFreeInodes`, `SlowWitnessStallsFullDisks`, `LateHalfCloseCountsAsTimeout`, `LostObjectOutlastsPrefixDeletions`. A second model has checked those arguments; `InheritedWritesExceedBallast` has fixes, but no small one. `OldJoinedTableIsNotRebuiltAfterExpiry` is fixed in part. |
+| Outages that only the journal had | Fixed: a repair plan that kept a dead node, a slow `snapshot list`, and Raft snapshots that restarted at their first byte. In part: lapsing leases on a throttled bucket (1 of 1,200 schedules, and none of 1,442 later ones), and overflow objects on a slow bucket. |
+| Remainders that had no row | Fixed: [a lost put](bugs/unapplied-move-hides-leader.md) after a rollback during a move, shown in simulated time only. Now listed: **the loss `ConfirmedMoveLosesWriteToOldDirectory`** ([argument](bugs/unmarked-move-confirms-old-directory.md)), `OverloadDelaysFailover`, `VerySlowLinkUploadsNothing`, `QuotaLeavesPutUnknown`, and from the [contradictions](document-contradictions.md) `ShortPurgeAgeIsExceeded` and `ManyTermGapsEndFeedCursor`. No fix of these was tried. |
+| Found by the last tests; fixed and checked | An [erasure during an import's reading](bugs/erasure-while-import-reads-files.md)†, whose fix costs `CanceledImportHidesHotCopies`; a [backup without an import's record](bugs/backup-lacks-import-begun-meanwhile.md); a snapshot that was rebuilt from another history†; a [token after a second recovery](bugs/second-recovery-revives-token.md); the [mirror](bugs/mirror-without-prefix.md) and ingest examples; Python's scans and feeds; slow senders, a resumed `MGET` and a slow TLS pipeline. The bound on refused TLS handshakes was only rerun by its author. |
+| Found by reading; fixed with tests | A pinned copy deleted recovery points, `restore` dropped import records, a partial cycle cleared `objects_lost`, and recovery's node methods were authorized only on arrival. The second and third had no check on real processes. |
+| `TestPausedMajorityServesNothingAfterRecovery` | Its one failure has no record. Starving it showed [a failed command](bugs/resent-rebuild-fails-recovery.md) in three of four runs, and reading found [a wrong answer](bugs/own-pause-counts-as-bucket-outage.md). Both are fixed, and three starved runs then passed. A fourth was void, since its shell resumed the paused nodes, which the test now detects. |
+| New in the Go client | Fixed and checked: `Put` after `Close`, a busy key at the disk limit, and three failures of a backlog on a slow link. Python's keepalive on a slow link is fixed from 512 KiB on, and its test now runs at 3.2 Mbit/s instead of 1. |
+| Bugs without scripts | Fixed, apart from two that are only labelled: sizes after a split are marked as estimates, and the "refused" line says that it counts retries. |
 
 New leads, from reading or from one run, without tests:
 
-- A pinned copy may delete its original's recovery points. Recovery's node methods are authorized only on arrival.
-- `restore` may drop import records above a user's limit, and one tenant's client of 0.4 can block another's `import begin`.
-- `status` said `ok` 3 s after `verify` had found damaged checkpoints, and shows no mismatch of hot tables. `/readyz` does not wait for their comparison after an upgrade.
-- With stalled follower disks, a logged Redis write may become visible after its 10 s. A cycle that misses a range may clear `objects_lost`.
+- One tenant's client of 0.4 can block another's `import begin`.
+- A mixed load at 2,560 MiB on three CPUs and small disks had about 200 unknown outcomes, against 7 before the pacing of large requests, in one run each.
+- A snapshot did not complete in 75 s on four starved nodes of 128 MiB with TLS and values of 3 MB. `recover range` once watched for over two minutes while its survivor kept pausing.
+- `bill.py` bills the kept export of another cluster, with a note. Without `--json`, a cut feed file can keep a line of digits.
 - The simulator excuses errors that name an object which it has ever damaged, also after its restoration.
 - If a leader is slow during an urgent eviction, its followers evict unchecked after 1 s, as 0.4 always did. An upgraded leader can have an object rebuilt by a node of 0.4, from unverified copies.
 - Beside a node of 0.4, feed reads took 6 to 15 s around restarts, and one stalled for 30 s.
-- The floors have no planted bug, and a child that an enclosing replica drops gets none. Put batches under TLS and users have no directed test on real processes.
-- At 5 Mbit/s, a backlog of `PutIf` lost over 100,000 writes to timeouts in two of five runs. One run at 3 Mbit/s had 214 unknown outcomes, and a mixed load at 2,560 MiB had 42, without a fault.
-- `TestErasedReplicaRequestsDiscardedAnswersAgain` depends on its schedule. `TestRefusedWitnessStartsWithoutBootObject` no longer checks data; its former case does, in `TestMovedWitnessOfRollbackRestarts`.
+- The floors have no planted bug. The node health `rolled-back` was never seen on real processes.
+- At 5 Mbit/s, a backlog of `PutIf` lost over 100,000 writes to timeouts in two of five runs. One run at 3 Mbit/s had 214 unknown outcomes, without a fault.
+- `TestErasedReplicaRequestsDiscardedAnswersAgain`, `TestWritesStopAtBacklogLimitOfStatus` and `TestPowerLossAddsFewBytesToRestart` depend on their schedules, so an unrelated change can fail them. `TestCPULossInOverloadKeepsOutcomes` now allows unknown outcomes in a fifth of 25 schedules, which is weaker for each. `TestRefusedWitnessStartsWithoutBootObject` no longer checks data; its former case does, in `TestMovedWitnessOfRollbackRestarts`.
 
 ## Performance
 
@@ -92,14 +95,14 @@ The layouts are those of [benchmark.md](../docs/benchmark.md).
 
 | Goal | State |
 |---|---|
-| No known loss | See [the bugs](#bugs-of-release-04), and the [limits](../docs/guarantees.md#limits-of-the-fault-model). The [final check](final-check.md) of 0.4 lists six promises that have become weaker, none at a risk to data. |
+| No known loss | Missed: [three](../docs/known-issues.md#losses-and-wrong-answers) are open, beside the [limits](../docs/guarantees.md#limits-of-the-fault-model). |
 | 30,000 fresh simulator seeds | Not reached: about 23,000 ran, 4,000 of them on the final code and the others on commits shortly before it. Seven failed: four product bugs and two wrong checks are fixed, and the copy's claim below is a refusal by design. All 67 planted bugs were found, also on earlier commits. |
 | Rolling upgrade: no error, no stall over 1 s | Met with the real 0.4 on 3 nodes: the longest call took 63 ms in one run. 30 nodes were not repeated. The Kubernetes steps have not been run. |
 | Overload at three times the peak: no election, no unknown outcome, 80% of the peak | Met in 40 of 40 simulated schedules for the Go client. RESP had no unknown outcome in one run with 3,000 connections; unary gRPC was not measured again. |
-| Legal input stays within `--memory-limit` | Missed at 128 MiB, for values of 4 MiB and for 1,000 busy Redis connections. Caches follow a lowered cgroup limit only after a restart. |
+| Legal input stays within `--memory-limit` | Missed at 128 and 256 MiB, by up to a fifth (`LargestBatchesExceedMinimumMemoryLimit`). |
 | A slow request is logged with its phases | Built. |
 | S3 behaviours | Built against `s3sim`. The error codes of KMS and directory buckets are not confirmed from Amazon's documentation, and unsorted listings are untested. |
-| Short manual | 36,600 words against a goal of 33,000. A new reader followed the tutorial and the runbooks, except for Kubernetes, systemd and Amazon S3. The README's tests take 8.5 minutes on two cores. |
+| Short manual | 35,100 words, against 35,300 in 0.4 and a goal of 33,000; about 1,400 were moved to package READMEs for that. A new reader followed the tutorial and the runbooks, except for Kubernetes, systemd and Amazon S3. The README's tests take 8.5 minutes on two cores. |
 
 ## Leads without a test
 

@@ -9,3 +9,5 @@ Found by repeating `TestPausedMajorityServesNothingAfterRecovery` on one CPU bes
 **Fix.** An attempt that finds the range created after it has fetched a piece succeeds, like one that finds it at its start.
 
 **Test.** `TestResentCreationOfRangeSucceeds`.
+
+A second test paused the survivor repeatedly on real processes: the old build failed with that error, and the new one passed three of three runs.
