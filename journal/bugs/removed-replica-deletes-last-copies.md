@@ -33,3 +33,6 @@ A node that is silent at the end of its decommission gives up its copies (`TestK
 **Cost.** Each removal of a replica with uploaded tables writes one more checkpoint record, may flush a memtable, and frees its space after a few more calls. A node that returns after a repair reads from the bucket the tables that only it has.
 
 **Tests.** removed_copy_test.go in internal/replication/multiraft, from `TestRemovedReplicaRebuildsLostObject` on.
+
+A further test found that a backlog now prevented the export of a small copy, and then deleted that copy for space, without a log line. A copy whose rebuild has failed is now never deleted for space, so its node can refuse writes instead (`TestRemovedCopyOfKnownDamageOutlastsFullDiskInOutage`).
+That knowledge is only in memory. A full node that restarts in a bucket outage gives the copy up unchecked, like a member's tables.

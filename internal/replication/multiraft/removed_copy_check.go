@@ -21,7 +21,7 @@ const (
 	removedCheckConcurrency = 32
 	maxRemovedCheckDelay    = 30 * time.Second
 	removedRebuildTimeout   = 2 * time.Minute
-	// removedExportDelay is how long rebuilds must fail before an export. An urgent eviction waits longer.
+	// removedExportDelay is how long rebuilds must fail before an export.
 	removedExportDelay = 10 * time.Second
 )
 
@@ -84,10 +84,12 @@ func (m *Manager) checkRemovedCopy(removed *removedCopy) {
 
 // judgeRemovedCopy checks the objects of which no current member has the copy's writes.
 func (m *Manager) judgeRemovedCopy(removed *removedCopy) copyCheckResult {
+	// A copy that has failed to rebuild a damaged object is not given up for space.
+	needsSpace := func() bool { return removed.firstDamageTime.IsZero() && m.needsSpaceOfRemovedCopies() }
 	var routes []kv.Route
 	options := rangewalk.Options{Span: removed.Span, Concurrency: maxOwnerQueryCount, CallTimeout: stepTimeout}
 	err := rangewalk.CallAll(m.Router, nodeapi.DescribeRange, kv.Empty{}, options, func(route kv.Route) { routes = append(routes, route) })
-	if err != nil && !m.needsSpaceOfRemovedCopies() {
+	if err != nil && !needsSpace() {
 		return copyCheckResult{verdict: nodeapi.EvictionDelayed}
 	}
 	copies := removed.describeCopies()
@@ -104,9 +106,9 @@ func (m *Manager) judgeRemovedCopy(removed *removedCopy) copyCheckResult {
 		remaining := m.queryHeldGenerations(route.Descriptor.ID, route.Descriptor.ListNodes())
 		lastCopies = append(lastCopies, copies.selectLastCopies(references, remaining)...)
 	}
-	if !m.needsSpaceOfRemovedCopies() {
+	if !needsSpace() {
 		check := m.startCopyCheck(nodeapi.EvictionByAge, copies, lastCopies)
-		for isUrgent := false; !isUrgent; isUrgent = m.needsSpaceOfRemovedCopies() {
+		for isUrgent := false; !isUrgent; isUrgent = needsSpace() {
 			if result, err := check.Wait(m.getDeadline(m.Tuning.MaintenanceInterval)); err == nil {
 				return result
 			}

@@ -306,6 +306,31 @@ func TestRemovedCopyLeavesFullDiskInOutage(t *testing.T) {
 	})
 }
 
+func TestRemovedCopyOfKnownDamageOutlastsFullDiskInOutage(t *testing.T) {
+	runCluster(t, withoutErrorLogs, func(c testCluster) {
+		c.PutValue("old", "c/", "c/x")
+		c.EvictAll()
+		c.uploadGeneration(func() { c.putUntilFailure("c/", 5<<20) })
+		c.CompactSpan(keyspace.UserSpan)
+		holder, target := c.leaveOneHolder()
+		name, content := c.deleteNewestObject()
+		c.moveWhileDown(holder, target)
+		// The export does not fit under this limit.
+		holder.DiskLimit = 16 << 20
+		c.StartNode(holder)
+		c.WaitUntil("the copy is reported", func() bool { return c.hasProblem("last_copies_kept") })
+		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		c.Sleep(time.Minute)
+		holder.Disk.SetFaults(vfs.Faults{Capacity: holder.Disk.GetAllocatedBytes() - 1<<20})
+		if c.Sleep(2 * time.Minute); !c.hasUncheckedCopies(holder) {
+			t.Fatal("the node has deleted its copy, expected it to keep the last copies of a damaged object")
+		}
+		c.Bucket.SetObject(name, content)
+		c.Bucket.SetFaults(objstore.Faults{})
+		c.WaitUntil("the copy is deleted", func() bool { return !c.hasUncheckedCopies(holder) })
+	})
+}
+
 // The hexadecimal export of the copy takes twice its size, in one file for each range.
 func TestRemovedCopyOutlastsItsExport(t *testing.T) {
 	const diskLimit, copyBytes = 16 << 20, 5 << 20
