@@ -11,7 +11,7 @@ Each fix has a file in [bugs/](bugs/). "Checked" means that a second model-run t
 | L40, L41 | Fixed and checked four times, also with real power losses of the consumer. An edit of a cut file can still go unnoticed, as the manual says. Open: `GaplessFeedExceedsAtomicWrite`. |
 | L52†, L59† | Fixed and checked twice. Not checked: the gap at 48 MiB, and the last repair of L59, for a client of 0.4. |
 | L64, L65 | The possible parts are fixed and checked; the journal argues why the rest has no fix. Open: `InputAfterStopDiscardsReplies`, `StopCutsPausedPipeline`, `LongOutageCutsResumedReply`. |
-| L67, L82† | Fixed and checked, also the [shared read](eviction-checks.md), whose result may be 10 minutes old. A removed replica now [keeps its last copies](bugs/removed-replica-deletes-last-copies.md)†; its check found four further losses, of which three are repaired. Open: **the loss `DecommissionOfSilentNodeDropsLastCopies`**, which is argued but was not tried, `TableWithTombstonesIsNotRebuiltAboveImportedKey`, and `SnapshotWithoutRecordedBarrierIsNotRebuilt`, the cost of a fix for a wrong answer. |
+| L67, L82† | Fixed and checked, also the [shared read](eviction-checks.md), whose result may be 10 minutes old. A removed replica now [keeps its last copies](bugs/removed-replica-deletes-last-copies.md)†; its checks found five further losses, of which four are repaired. Open: **the loss `DecommissionOfSilentNodeDropsLastCopies`**, which is argued but was not tried, and whose second case, a full disk in an outage, has no test of its own; `TableWithTombstonesIsNotRebuiltAboveImportedKey`, and `SnapshotWithoutRecordedBarrierIsNotRebuilt`, the cost of a fix for a wrong answer. |
 | L74 | Fixed and checked. A deletion that reached no survivor and no cycle is now undone with a warning also where 0.4 demanded a choice. |
 | L79 | The possible part is fixed and checked. Its script cannot pass. Open: **the loss `LoadedExportUndoesLaterWrites`**, for which [no fix is possible](bugs/lost-writes-export-is-incomplete.md). |
 | L80 | Fixed and checked for the WAL. The fix for checkpoints is not checked. |
@@ -32,7 +32,7 @@ Each fix has a file in [bugs/](bugs/). "Checked" means that a second model-run t
 | Fixed in part, with a narrower row | `UnsplitReplicaBlocksRightHalf`†, `StopCutsLongPipeline`, `SplitsExceedLimitOfSmallFollower`, `UnreadableKeysDelayTheNextPart`, `UnreadableObjectsFailOtherColdKeysOfABatch`, `SuddenThrottleFailsSingleReads`, `CPULossInOverloadLosesOutcomes`. Two further steps for the pipelines caused regressions and were undone. |
 | Open, with an attempt or an argument in bugs/ | `RepairWaitsAfterPowerLoss`, `InheritedWritesExceedBallast`, `UpgradeNeedsFreeInodes`, `SlowWitnessStallsFullDisks`, `LateHalfCloseCountsAsTimeout`, `LostObjectOutlastsPrefixDeletions`. A second model has checked those arguments; `InheritedWritesExceedBallast` has fixes, but no small one. `OldJoinedTableIsNotRebuiltAfterExpiry` is fixed in part. |
 | Outages that only the journal had | Fixed: a repair plan that kept a dead node, a slow `snapshot list`, and Raft snapshots that restarted at their first byte. In part: lapsing leases on a throttled bucket (1 of 1,200 schedules, and none of 1,442 later ones), and overflow objects on a slow bucket. |
-| Remainders that had no row | Fixed: [a lost put](bugs/unapplied-move-hides-leader.md) after a rollback during a move, shown in simulated time only. Now listed: **the loss `ConfirmedMoveLosesWriteToOldDirectory`** ([argument](bugs/unmarked-move-confirms-old-directory.md)), `OverloadDelaysFailover`, `VerySlowLinkUploadsNothing`, `QuotaLeavesPutUnknown`, and from the [contradictions](document-contradictions.md) `ShortPurgeAgeIsExceeded` and `ManyTermGapsEndFeedCursor`. No fix of these was tried. |
+| Remainders that had no row | Fixed: [a lost put](bugs/unapplied-move-hides-leader.md) after a rollback during a move, shown in simulated time only; 207 rounds of reboots on real processes found no regression, but were not shown to reach the new branch. Now listed: **the loss `ConfirmedMoveLosesWriteToOldDirectory`** ([argument](bugs/unmarked-move-confirms-old-directory.md)), `OverloadDelaysFailover`, `VerySlowLinkUploadsNothing`, `QuotaLeavesPutUnknown`, and from the [contradictions](document-contradictions.md) `ShortPurgeAgeIsExceeded` and `ManyTermGapsEndFeedCursor`. No fix of these was tried. |
 | Found by the last tests; fixed and checked | An [erasure during an import's reading](bugs/erasure-while-import-reads-files.md)†, whose fix costs `CanceledImportHidesHotCopies`; a [backup without an import's record](bugs/backup-lacks-import-begun-meanwhile.md); a snapshot that was rebuilt from another history†; a [token after a second recovery](bugs/second-recovery-revives-token.md); the [mirror](bugs/mirror-without-prefix.md) and ingest examples; Python's scans and feeds; slow senders, a resumed `MGET` and a slow TLS pipeline. The bound on refused TLS handshakes was only rerun by its author. |
 | Found by reading; fixed with tests | A pinned copy deleted recovery points, `restore` dropped import records, a partial cycle cleared `objects_lost`, and recovery's node methods were authorized only on arrival. The second and third had no check on real processes. |
 | `TestPausedMajorityServesNothingAfterRecovery` | Its one failure has no record. Starving it showed [a failed command](bugs/resent-rebuild-fails-recovery.md) in three of four runs, and reading found [a wrong answer](bugs/own-pause-counts-as-bucket-outage.md). Both are fixed, and three starved runs then passed. A fourth was void, since its shell resumed the paused nodes, which the test now detects. |
@@ -48,7 +48,8 @@ New leads, from reading or from one run, without tests:
 - The simulator excuses errors that name an object which it has ever damaged, also after its restoration.
 - If a leader is slow during an urgent eviction, its followers evict unchecked after 1 s, as 0.4 always did. An upgraded leader can have an object rebuilt by a node of 0.4, from unverified copies.
 - Beside a node of 0.4, feed reads took 6 to 15 s around restarts, and one stalled for 30 s.
-- The floors have no planted bug. The node health `rolled-back` was never seen on real processes.
+- A floor may stay unknown until a leader appears, if the descriptor advances during a failed refetch. `range tier --evict` exited with 0 right after a repair, although the new replica kept its tables.
+- The simulator [no longer finds](planted-bugs.md) one of its 83 planted bugs. The floors have none. The node health `rolled-back` was never seen on real processes.
 - At 5 Mbit/s, a backlog of `PutIf` lost over 100,000 writes to timeouts in two of five runs. One run at 3 Mbit/s had 214 unknown outcomes, without a fault.
 - `TestErasedReplicaRequestsDiscardedAnswersAgain`, `TestWritesStopAtBacklogLimitOfStatus` and `TestPowerLossAddsFewBytesToRestart` depend on their schedules, so an unrelated change can fail them. `TestCPULossInOverloadKeepsOutcomes` now allows unknown outcomes in a fifth of 25 schedules, which is weaker for each. `TestRefusedWitnessStartsWithoutBootObject` no longer checks data; its former case does, in `TestMovedWitnessOfRollbackRestarts`.
 
@@ -96,7 +97,7 @@ The layouts are those of [benchmark.md](../docs/benchmark.md).
 | Goal | State |
 |---|---|
 | No known loss | Missed: [three](../docs/known-issues.md#losses-and-wrong-answers) are open, beside the [limits](../docs/guarantees.md#limits-of-the-fault-model). |
-| 30,000 fresh simulator seeds | Not reached: about 23,000 ran, 4,000 of them on the final code and the others on commits shortly before it. Seven failed: four product bugs and two wrong checks are fixed, and the copy's claim below is a refusal by design. All 67 planted bugs were found, also on earlier commits. |
+| 30,000 fresh simulator seeds | Not reached; [0.5's counts](final-check-0.5.md). For 0.4, about 23,000 ran, 4,000 of them on the final code and the others on commits shortly before it. Seven failed: four product bugs and two wrong checks are fixed, and the copy's claim below is a refusal by design. All 67 planted bugs were found, also on earlier commits. |
 | Rolling upgrade: no error, no stall over 1 s | Met with the real 0.4 on 3 nodes: the longest call took 63 ms in one run. 30 nodes were not repeated. The Kubernetes steps have not been run. |
 | Overload at three times the peak: no election, no unknown outcome, 80% of the peak | Met in 40 of 40 simulated schedules for the Go client. RESP had no unknown outcome in one run with 3,000 connections; unary gRPC was not measured again. |
 | Legal input stays within `--memory-limit` | Missed at 128 and 256 MiB, by up to a fifth (`LargestBatchesExceedMinimumMemoryLimit`). |

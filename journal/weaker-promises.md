@@ -158,3 +158,4 @@ The final check's reader also found these, which the changelog or the manual sta
 - `batch write --atomic` stops at a change of key-group rules, and `--uncertain-keys` is needed after a possibly aborted `recover span`.
 - Under open imports, range deletions are refused from half of a node's limit.
 - Four inputs are now refused: a foreign part in an export's directory, `range move` to one address, `if_value=None`, and a contradictory Parquet annotation.
+- New caveats on what is probably old behaviour: a snapshot is served by a node that reaches the bucket, a slow consumer takes up to an eighth of the memory, 2,048 consumers report their lag, the backlog limit is less an overhead, and puts take seconds in a catch-up from 60% of the peak.
