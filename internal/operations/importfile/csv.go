@@ -10,6 +10,8 @@ import (
 	"slices"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/curlew-grid/tierkv/internal/base/rowtemplate"
 )
 
 // maxHeaderLine bounds the title lines above the header.
@@ -33,8 +35,7 @@ type csvReader struct {
 }
 
 // newCSVReader takes the first line that has all columns as the header, and its delimiter as the file's.
-// isRow reports whether the columns' fields make a valid row.
-func newCSVReader(text *bufio.Reader, columns []string, hasTemplate bool, isRow func(fields [][]byte, isHex []bool) bool) (*csvReader, error) {
+func newCSVReader(text *bufio.Reader, columns []string, hasTemplate bool, builder *rowBuilder) (*csvReader, error) {
 	// An export can hold the key "key" with the value "value".
 	r := &csvReader{lines: &lineReader{input: text}, refusesHeader: hasTemplate}
 	var titles [][]byte
@@ -54,7 +55,7 @@ func newCSVReader(text *bufio.Reader, columns []string, hasTemplate bool, isRow 
 		}
 		for _, delimiter := range []byte(",;\t|") {
 			if err := r.parseHeader(line, delimiter, columns); err == nil {
-				return r, r.checkTitles(titles, isRow)
+				return r, r.checkTitles(titles, builder)
 			} else if errors.Is(err, errAmbiguous) {
 				return nil, fmt.Errorf("line %d: %w", lineNumber, err)
 			} else if firstErr == nil && len(r.header) > 1 {
@@ -95,13 +96,12 @@ func newLineSource(lines [][]byte) func() ([]byte, error) {
 }
 
 // checkTitles fails if a line above the header starts a valid row, as after a file is sorted.
-func (r *csvReader) checkTitles(titles [][]byte, isRow func(fields [][]byte, isHex []bool) bool) error {
-	fields := make([][]byte, len(r.indexes))
+func (r *csvReader) checkTitles(titles [][]byte, builder *rowBuilder) error {
 	for index, line := range titles {
 		if r.parser.parseRecord(line, newLineSource(titles[index+1:])) != nil || r.isBlank() || len(r.parser.fields) != len(r.header) || remarkPattern.Match(line) {
 			continue
 		}
-		if r.selectFields(fields); isRow(fields, r.isHex) {
+		if r.selectFields(builder.record) == nil && builder.buildRow() == nil {
 			return fmt.Errorf("line %d: %.60q is a valid row above the header in line %d; move the header to the top, or delete the line if it is a title",
 				index+1, trimLineEnding(line), len(titles)+1)
 		}
@@ -135,13 +135,16 @@ func foldName(buffer *[]byte, name []byte) []byte {
 	return *buffer
 }
 
-func (r *csvReader) selectFields(fields [][]byte) {
+func (r *csvReader) selectFields(record *rowtemplate.Record) error {
 	for column, index := range r.indexes {
-		fields[column] = r.parser.fields[index]
+		if err := record.SetEncodedField(column, r.parser.fields[index], r.isHex[column]); err != nil {
+			return err
+		}
 	}
+	return nil
 }
 
-func (r *csvReader) readRecord(fields [][]byte, isHex []bool) error {
+func (r *csvReader) readRecord(output *rowtemplate.Record) error {
 	for isBlank := true; isBlank; isBlank = r.isBlank() {
 		line, err := r.lines.readLine()
 		if r.line = r.lines.lineCount; err == nil {
@@ -158,7 +161,5 @@ func (r *csvReader) readRecord(fields [][]byte, isHex []bool) error {
 	} else if r.refusesHeader && r.isHeader() {
 		return errors.New("the row repeats the header; pass concatenated files separately")
 	}
-	r.selectFields(fields)
-	copy(isHex, r.isHex)
-	return nil
+	return r.selectFields(output)
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/curlew-grid/tierkv/internal/base/rowtemplate"
 )
 
 type parquetColumn struct {
@@ -95,7 +97,7 @@ func listLeaves(column *parquet.Column) (leaves []*parquet.Column) {
 
 func (r *parquetReader) getPosition() int64 { return r.row }
 
-func (r *parquetReader) readRecord(fields [][]byte, isHex []bool) (err error) {
+func (r *parquetReader) readRecord(record *rowtemplate.Record) (err error) {
 	defer convertPanic(&err)
 	for r.row++; r.remainingCount == 0; r.rowGroups = r.rowGroups[1:] {
 		if len(r.rowGroups) == 0 && r.row <= r.file.NumRows() {
@@ -113,11 +115,14 @@ func (r *parquetReader) readRecord(fields [][]byte, isHex []bool) (err error) {
 	}
 	r.remainingCount--
 	for index := range r.columns {
-		if fields[index], err = r.columns[index].readField(); err != nil {
+		field, err := r.columns[index].readField()
+		if err == nil {
+			err = record.SetEncodedField(index, field, r.isHex[index])
+		}
+		if err != nil {
 			return fmt.Errorf("column %q: %w", r.columns[index].name, err)
 		}
 	}
-	copy(isHex, r.isHex)
 	return nil
 }
 

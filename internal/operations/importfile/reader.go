@@ -5,12 +5,10 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"strings"
 
 	"github.com/klauspost/compress/gzip"
 	"golang.org/x/text/encoding/unicode"
@@ -18,6 +16,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/rowformat"
+	"github.com/curlew-grid/tierkv/internal/base/rowtemplate"
 	"github.com/curlew-grid/tierkv/internal/routing/importapi"
 )
 
@@ -43,22 +42,25 @@ type Options struct {
 type Parser struct {
 	options    Options
 	columns    []string
-	key, value template
+	templates  *rowtemplate.Set
+	key, value *rowtemplate.Template
 }
 
 // NewParser checks the options.
 func NewParser(options Options) (*Parser, error) {
 	p := &Parser{options: options}
+	p.templates = rowtemplate.NewSet(rowtemplate.Options{RequiresStrings: options.KeyTemplate == "" && options.ValueTemplate == ""})
 	var keyErr, valueErr error
-	p.key, keyErr = parseTemplate(cmp.Or(options.KeyTemplate, "{{key}}"), &p.columns)
-	p.value, valueErr = parseTemplate(cmp.Or(options.ValueTemplate, "{{value}}"), &p.columns)
+	p.key, keyErr = p.templates.ParseTemplate(cmp.Or(options.KeyTemplate, "{{key}}"))
+	p.value, valueErr = p.templates.ParseTemplate(cmp.Or(options.ValueTemplate, "{{value}}"))
+	p.columns = p.templates.GetColumns()
 	return p, cmp.Or(rowformat.Options{Format: options.Format}.Validate(), keyErr, valueErr)
 }
 
 // recordReader reads the parser's columns from one file.
 type recordReader interface {
-	// readRecord sets fields, which are valid until the next call. It returns io.EOF after the last record.
-	readRecord(fields [][]byte, isHex []bool) error
+	// readRecord sets the fields of record, which are valid until the next call. It returns io.EOF after the last record.
+	readRecord(record *rowtemplate.Record) error
 	// getPosition returns the line or row number of the last record or error.
 	getPosition() int64
 }
@@ -72,14 +74,14 @@ func (p *Parser) ReadRows(input io.Reader, visit func(key, value []byte, positio
 	if err != nil {
 		return cmp.Or(content.failure, err)
 	}
-	fields, isHex, builder := make([][]byte, len(p.columns)), make([]bool, len(p.columns)), p.newRowBuilder()
+	builder := p.newRowBuilder()
 	for {
-		err := records.readRecord(fields, isHex)
+		err := records.readRecord(builder.record)
 		if err == io.EOF { //nolint:errorlint // A wrapped one is a truncation.
 			return content.failure
 		}
 		if err == nil {
-			err = builder.buildRow(fields, isHex)
+			err = builder.buildRow()
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", p.FormatPosition(records.getPosition()), err)
@@ -101,28 +103,20 @@ func (p *Parser) FormatPosition(position int64) string {
 // rowBuilder holds the last row of one file.
 type rowBuilder struct {
 	parser     *Parser
-	decoded    [][]byte
+	record     *rowtemplate.Record
 	key, value []byte
 }
 
 func (p *Parser) newRowBuilder() *rowBuilder {
-	return &rowBuilder{parser: p, decoded: make([][]byte, len(p.columns))}
+	return &rowBuilder{parser: p, record: p.templates.NewRecord()}
 }
 
-// buildRow fails unless fields make a valid row. It replaces the hexadecimal ones.
-func (b *rowBuilder) buildRow(fields [][]byte, isHex []bool) (err error) {
-	for index := range fields {
-		if isHex[index] {
-			if b.decoded[index], err = hex.AppendDecode(b.decoded[index][:0], fields[index]); err != nil {
-				return err
-			}
-			fields[index] = b.decoded[index]
-		}
-	}
-	if b.key, err = b.parser.key.renderRow(b.key[:0], b.parser.columns, fields); err != nil {
+// buildRow fails unless the record makes a valid row.
+func (b *rowBuilder) buildRow() (err error) {
+	if b.key, err = b.parser.key.AppendText(b.key[:0], b.record); err != nil {
 		return err
 	}
-	if b.value, err = b.parser.value.renderRow(b.value[:0], b.parser.columns, fields); err != nil {
+	if b.value, err = b.parser.value.AppendText(b.value[:0], b.record); err != nil {
 		return err
 	}
 	return importapi.CheckRow(b.parser.options.Prefix, b.key, b.value)
@@ -154,9 +148,9 @@ func (p *Parser) openRecords(file *os.File, input *failureKeeper) (_ recordReade
 	text := bufio.NewReaderSize(transform.NewReader(buffered, decoder), bufferSize)
 	hasTemplate := p.options.ValueTemplate != "" || p.options.KeyTemplate != ""
 	if p.options.Format == rowformat.JSONLines {
-		return newJSONReader(text, p.columns, hasTemplate), release, nil
+		return &jsonReader{lines: lineReader{input: text}}, release, nil
 	}
-	records, err := newCSVReader(text, p.columns, hasTemplate, func(fields [][]byte, isHex []bool) bool { return p.newRowBuilder().buildRow(fields, isHex) == nil })
+	records, err := newCSVReader(text, p.columns, hasTemplate, p.newRowBuilder())
 	return records, release, err
 }
 
@@ -172,16 +166,6 @@ func (replacementRefuser) Transform(output, input []byte, isAtEOF bool) (_, _ in
 	return outputCount, inputCount, err
 }
 
-// matchColumn reports whether a file's column name supplies column, and whether in hexadecimal.
-func matchColumn(name []byte, column string) (isMatch, isHex bool) {
-	const hexSuffix = "_hex"
-	name = bytes.TrimSpace(name)
-	if len(name) == len(column)+len(hexSuffix) && strings.EqualFold(string(name[len(column):]), hexSuffix) {
-		name, isHex = name[:len(column)], true
-	}
-	return strings.EqualFold(string(name), column), isHex
-}
-
 // errAmbiguous marks a header that is found, but has a column twice.
 var errAmbiguous = errors.New("the columns are ambiguous")
 
@@ -191,7 +175,7 @@ func findColumns(names, columns []string) (indexes []int, isHex []bool, _ error)
 	for _, column := range columns {
 		found, isFoundHex := -1, false
 		for index, name := range names {
-			if isMatch, isNameHex := matchColumn([]byte(name), column); isMatch && found >= 0 {
+			if isMatch, isNameHex := rowtemplate.MatchColumn([]byte(name), column); isMatch && found >= 0 {
 				ambiguity = fmt.Errorf("%w: both %q and %q supply %q", errAmbiguous, names[found], name, column)
 			} else if isMatch {
 				found, isFoundHex = index, isNameHex

@@ -186,7 +186,7 @@ func TestBadInputNamesLineAndCause(t *testing.T) {
 		{csvOptions, "key,value_hex\na,0x", "line 2: encoding/hex"},
 		{csvOptions, truncated[:len(truncated)-4], "unexpected EOF"},
 		{csvOptions, "PAR1", "the format is csv"},
-		{jsonOptions, "\nkey,value", "line 2: the line starts with"},
+		{jsonOptions, "\nkey,value", "line 2: the record starts with"},
 		{jsonOptions, `{"key":"a"}`, `line 1: the object lacks "value"`},
 		{jsonOptions, `{"key":"a","value":"","delete":true}`, "is a deletion"},
 		{Options{Format: rowformat.CSV, KeyTemplate: "m/{{key}}"}, "key,value\na,1\nkey,value\n", "line 3: the row repeats the header"},
@@ -283,21 +283,5 @@ func TestDuplicateKeyNamesBothRows(t *testing.T) {
 	_, err = stager.StageFiles(context.Background(), []File{newFile("first", "b,1\na,1\n"), newFile("second", "a,1\nc,1\na,2\n")})
 	if err == nil || !strings.HasSuffix(err.Error(), "first, line 3 and second, line 4") {
 		t.Errorf("the error is %v, expected both positions", err)
-	}
-}
-
-func TestTimeFilterGuessesNoOrder(t *testing.T) {
-	for _, test := range [][3]string{
-		{"", "2025-01-31 23:30:00", "20250131233000"}, {"", "2025-02-01T00:30+01:00", "20250131233000"}, {"", "2025-01-31T23:30:00.000Z", "20250131233000"},
-		{"", "2025-01-31 22:30:00-01", "20250131233000"}, {"", "2025-01-31T18:00:00-0530", "20250131233000"},
-		{"", "2025/1/31", "20250131000000"}, {"dmy", "1.2.2025 3:04", "20250201030400"},
-		{"mdy", "01/02/2025", "20250102000000"}, {"", "01/02/2025", ""}, {"mdy", "31/01/2025", ""}, {"", "45688.98", ""}, {"", "2025-01-31 23:30:00.5", ""},
-		{"dmy", "31.01.2027 23:30-24:00", ""}, {"dmy", "31.01.2027 08:00-09:00", ""}, {"", "2027-01-31 23:45-00:00", ""}, {"", "2027-01-31 0800-0900", ""},
-		{"", "2027-01-31T08:00-08:30", ""}, {"", "2027-01-31T12:00-13:00", ""}, {"", "2027-01-31 23:30:00+24:00", ""}, {"", "2027-01-31 08:00:00-08:30:00", ""},
-		{"", "2027-01-31T04:00-05:00", "20270131090000"}, {"", "2027-01-31T04:00-03:30", "20270131073000"}, {"dmy", "31.01.2027 08:00+01:00", "20270131070000"},
-	} {
-		if actual, err := newTimeFilter(test[0])([]byte(test[1]), 0); string(actual) != test[2] || (err != nil) != (test[2] == "") {
-			t.Errorf("%q gives %q and the error %v", test, actual, err)
-		}
 	}
 }

@@ -1,4 +1,4 @@
-package importfile
+package rowtemplate
 
 import (
 	"bytes"
@@ -26,7 +26,7 @@ func mayBeInterval(text string, offsetMinutes int) bool {
 
 // newTimeFilter converts a date with an optional time of day and zone to yyyymmddhhmmss. It guesses no order.
 func newTimeFilter(order string) filter {
-	return func(output []byte, start int) ([]byte, error) {
+	return func(output []byte, start int, _ *Record) ([]byte, error) {
 		text := string(bytes.TrimSpace(output[start:]))
 		date, clock := text, "0:00"
 		if index := strings.IndexAny(text, " T"); index >= 0 {
