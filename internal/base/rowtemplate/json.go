@@ -21,12 +21,10 @@ func (s *Set) listJSONColumns() (columnIndexes []int) {
 
 // ReadJSON sets every column that is not external from text, which must be one JSON object and is retained until the
 // next call. The column a.b is the member "a.b", or the member "b" of the object "a". A column that is not a string
-// has its JSON text.
+// has its JSON text. One that is missing or null fails only the templates that need it.
 func (r *Record) ReadJSON(text []byte) error {
 	state := &r.json
-	for _, index := range state.columnIndexes {
-		r.fields[index] = nil
-	}
+	r.ClearJSON()
 	text = bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\ufeff")))
 	state.input = *bytes.NewBuffer(text)
 	state.decoder.Reset(&state.input)
@@ -41,12 +39,14 @@ func (r *Record) ReadJSON(text []byte) error {
 	if rest := text[state.decoder.InputOffset():]; len(rest) > 0 {
 		return fmt.Errorf("the record continues with %.20q, expected exactly one JSON object", rest)
 	}
-	for _, index := range state.columnIndexes {
-		if r.fields[index] == nil {
-			return fmt.Errorf("the object lacks %q", r.set.columns[index])
-		}
-	}
 	return nil
+}
+
+// ClearJSON makes every column that is not external missing, as for a record without JSON.
+func (r *Record) ClearJSON() {
+	for _, index := range r.json.columnIndexes {
+		r.states[index] = fieldMissing
+	}
 }
 
 // IsDeletion reports whether the last JSON object had "delete": true, as a line of `batch write` may.
@@ -113,10 +113,11 @@ func (r *Record) hasNestedColumn() bool {
 func (r *Record) setJSONField(columnIndex int, value jsontext.Value, isHex bool) error {
 	isString := value.Kind() == '"'
 	switch {
-	case r.fields[columnIndex] != nil:
+	case r.states[columnIndex] != fieldMissing:
 		return fmt.Errorf("two members supply %q", r.set.columns[columnIndex])
 	case value.Kind() == 'n':
-		return fmt.Errorf("%q is null, expected a value", r.json.path)
+		r.SetNull(columnIndex)
+		return nil
 	case !isString && r.set.options.RequiresStrings:
 		return fmt.Errorf("%q is %.40s, expected a string", r.json.path, value)
 	case !isString:
@@ -127,7 +128,7 @@ func (r *Record) setJSONField(columnIndex int, value jsontext.Value, isHex bool)
 		r.json.unquoted, _ = jsontext.AppendUnquote(r.json.unquoted[:0], value)
 		return r.SetEncodedField(columnIndex, r.json.unquoted, isHex)
 	}
-	r.buffers[columnIndex], _ = jsontext.AppendUnquote(r.getBuffer(columnIndex), value)
-	r.fields[columnIndex] = r.buffers[columnIndex]
+	r.buffers[columnIndex], _ = jsontext.AppendUnquote(r.buffers[columnIndex][:0], value)
+	r.SetField(columnIndex, r.buffers[columnIndex])
 	return nil
 }

@@ -37,7 +37,7 @@ func TestJSONRecordSuppliesNestedAndExternalColumns(t *testing.T) {
 }
 
 func TestInvalidJSONRecordNamesTheCause(t *testing.T) {
-	_, record := parseTemplate(t, Options{}, "{{a.b}}")
+	template, record := parseTemplate(t, Options{}, "{{a.b}}")
 	for input, expected := range map[string]string{
 		``:                      "expected one JSON object",
 		`[1]`:                   "expected one JSON object",
@@ -47,7 +47,11 @@ func TestInvalidJSONRecordNamesTheCause(t *testing.T) {
 		`{"a":1}`:               `lacks "a.b"`,
 		`{"a":{"b":1},"a.b":2}`: "two members",
 	} {
-		if err := record.ReadJSON([]byte(input)); err == nil || !strings.Contains(err.Error(), expected) {
+		err := record.ReadJSON([]byte(input))
+		if err == nil {
+			_, err = template.AppendText(nil, record)
+		}
+		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q gives the error %v, expected %q", input, err, expected)
 		}
 	}

@@ -3,6 +3,7 @@ package rowtemplate
 import (
 	"bytes"
 	"encoding/hex"
+	"fmt"
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -12,10 +13,19 @@ import (
 type Record struct {
 	set    *Set
 	fields [][]byte
+	states []fieldState
 	// buffers hold the fields that were decoded.
 	buffers [][]byte
 	json    jsonState
 }
+
+type fieldState uint8
+
+const (
+	fieldMissing fieldState = iota
+	fieldNull
+	fieldPresent
+)
 
 // jsonState belongs to ReadJSON.
 type jsonState struct {
@@ -28,9 +38,10 @@ type jsonState struct {
 	isDeletion     bool
 }
 
-// NewRecord returns a record with empty fields.
+// NewRecord returns a record whose columns are missing.
 func (s *Set) NewRecord() *Record {
 	record := &Record{set: s, fields: make([][]byte, len(s.columns)), buffers: make([][]byte, len(s.columns))}
+	record.states = make([]fieldState, len(s.columns))
 	record.json.columnIndexes = s.listJSONColumns()
 	return record
 }
@@ -39,25 +50,37 @@ func (s *Set) NewRecord() *Record {
 func (r *Record) SetField(columnIndex int, text []byte) {
 	if columnIndex >= 0 {
 		r.fields[columnIndex] = text
+		r.states[columnIndex] = fieldPresent
+	}
+}
+
+// SetNull makes the templates that need the column fail. It ignores the columnIndex -1.
+func (r *Record) SetNull(columnIndex int) {
+	if columnIndex >= 0 {
+		r.states[columnIndex] = fieldNull
+	}
+}
+
+// appendField fails if the column has no text.
+func (r *Record) appendField(output []byte, columnIndex int) ([]byte, error) {
+	switch r.states[columnIndex] {
+	case fieldMissing:
+		return nil, fmt.Errorf("the object lacks %q", r.set.columns[columnIndex])
+	case fieldNull:
+		return nil, fmt.Errorf("%q is null, expected a value", r.set.columns[columnIndex])
+	default:
+		return append(output, r.fields[columnIndex]...), nil
 	}
 }
 
 // SetEncodedField is SetField for a text that may be in hexadecimal.
 func (r *Record) SetEncodedField(columnIndex int, text []byte, isHex bool) (err error) {
 	if isHex {
-		text, err = hex.AppendDecode(r.getBuffer(columnIndex), text)
+		text, err = hex.AppendDecode(r.buffers[columnIndex][:0], text)
 		r.buffers[columnIndex] = text
 	}
-	r.fields[columnIndex] = text
+	r.SetField(columnIndex, text)
 	return err
-}
-
-// getBuffer returns an empty slice that is not nil.
-func (r *Record) getBuffer(columnIndex int) []byte {
-	if r.buffers[columnIndex] == nil {
-		return []byte{}
-	}
-	return r.buffers[columnIndex][:0]
 }
 
 // MatchColumn reports whether a record's column name supplies a template's column, and whether in hexadecimal.

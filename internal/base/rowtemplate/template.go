@@ -58,6 +58,7 @@ type placeholder struct {
 type Template struct {
 	placeholders []placeholder
 	suffix       string
+	columns      []string
 }
 
 // ParseTemplate adds the columns of text to the set. It must precede NewRecord.
@@ -75,10 +76,8 @@ func (s *Set) ParseTemplate(text string) (*Template, error) {
 			next.filters = append(next.filters, parsed)
 		}
 		template.placeholders = append(template.placeholders, next)
+		template.columns = append(template.columns, s.columns[next.columnIndex])
 		offset = match[1]
-	}
-	if len(template.placeholders) == 0 {
-		return nil, fmt.Errorf("template %.200q names no column, expected placeholders such as {{meter}}", text)
 	}
 	if unclosed := unclosedPattern.FindString(placeholderPattern.ReplaceAllString(text, " ")); unclosed != "" {
 		return nil, fmt.Errorf("template %.200q has the unclosed placeholder %.80q, expected }} at its end", text, unclosed)
@@ -87,13 +86,19 @@ func (s *Set) ParseTemplate(text string) (*Template, error) {
 	return template, nil
 }
 
+// GetColumns returns the columns that the template names. It is empty for a constant text.
+func (t *Template) GetColumns() []string { return t.columns }
+
 // AppendText appends the template's text for record to output. An error names the column and the cause.
 func (t *Template) AppendText(output []byte, record *Record) (_ []byte, err error) {
 	for index := range t.placeholders {
 		next := &t.placeholders[index]
 		output = append(output, next.prefix...)
 		start := len(output)
-		output = append(output, record.fields[next.columnIndex]...)
+		output, err = record.appendField(output, next.columnIndex)
+		if err != nil {
+			return nil, err
+		}
 		for _, applyFilter := range next.filters {
 			output, err = applyFilter(output, start, record)
 			if err != nil {

@@ -51,10 +51,18 @@ func NewParser(options Options) (*Parser, error) {
 	p := &Parser{options: options}
 	p.templates = rowtemplate.NewSet(rowtemplate.Options{RequiresStrings: options.KeyTemplate == "" && options.ValueTemplate == ""})
 	var keyErr, valueErr error
-	p.key, keyErr = p.templates.ParseTemplate(cmp.Or(options.KeyTemplate, "{{key}}"))
-	p.value, valueErr = p.templates.ParseTemplate(cmp.Or(options.ValueTemplate, "{{value}}"))
+	p.key, keyErr = p.parseTemplate(cmp.Or(options.KeyTemplate, "{{key}}"))
+	p.value, valueErr = p.parseTemplate(cmp.Or(options.ValueTemplate, "{{value}}"))
 	p.columns = p.templates.GetColumns()
 	return p, cmp.Or(rowformat.Options{Format: options.Format}.Validate(), keyErr, valueErr)
+}
+
+func (p *Parser) parseTemplate(text string) (*rowtemplate.Template, error) {
+	template, err := p.templates.ParseTemplate(text)
+	if err == nil && len(template.GetColumns()) == 0 {
+		return nil, fmt.Errorf("template %.200q names no column, expected placeholders such as {{meter}}", text)
+	}
+	return template, err
 }
 
 // recordReader reads the parser's columns from one file.
