@@ -48,6 +48,8 @@ type fixtureContents struct {
 	// PublishedValues is Values at the time of the backup and of the recovery point PointID. Releases without points have neither.
 	PublishedValues map[string]string `json:"published_values,omitempty"`
 	PointID         string            `json:"point_id,omitempty"`
+	// HasFeatures is set if the cluster has what writeUploadedFeatures and writePendingFeatures store.
+	HasFeatures bool `json:"has_features,omitempty"`
 }
 
 func openFixtureCluster(t *testing.T, dataDirectory string) *secureCluster {
@@ -127,6 +129,8 @@ func TestWriteFixture(t *testing.T) {
 		c.root.runCommand("config", "set", name, value)
 	}
 	model := c.writeUploadedData()
+	c.writeUploadedFeatures()
+	contents.HasFeatures = true
 	contents.PublishedValues = maps.Clone(model.values)
 	contents.PointID = fmt.Sprint(decodeJSON[map[string]any](t, c.root.runCommand("gc", "run", "--json"))["recovery_point"])
 	c.root.runCommand("backup", "create", "--to", "file://"+filepath.Join(directory, fixtureBackupName))
@@ -142,6 +146,7 @@ func TestWriteFixture(t *testing.T) {
 	c.root.runCommand("config", "set", "recovery_points", "100")
 	c.root.runCommand("range", "split", getModelKey(1500))
 	contents.RangeStarts = append(contents.RangeStarts, getModelKey(1500))
+	c.writePendingFeatures()
 	c.writePendingData(model)
 	contents.ReaderToken, contents.RevokedToken, contents.Values = reader.Token, revoked.Token, model.values
 	encoded, err := json.Marshal(contents)
@@ -215,6 +220,9 @@ func checkFixture(t *testing.T, path string) {
 		t.Fatalf("the cluster has %+v, expected %+v", actual, expected)
 	}
 
+	if expected.HasFeatures {
+		c.checkFixtureFeatures(expected)
+	}
 	waitUntil(t, func() error {
 		if status := decodeJSON[upgrade.Status](t, c.root.runCommand("upgrade", "status", "--json")); status.ActiveVersion != version.PreviousCluster {
 			return fmt.Errorf("the status is %+v, expected active version %d", status, version.PreviousCluster)
@@ -231,6 +239,11 @@ func checkFixture(t *testing.T, path string) {
 	c.root.runCommand("range", "compact")
 	// The stored cluster has moved to new addresses and directories.
 	c.root.runCommand("gc", "unpin")
+	if expected.HasFeatures {
+		c.root.runCommand("gc", "run")
+		c.checkFixtureSnapshot(expected)
+		c.root.runCommand("snapshot", "delete", fixtureFeatureName)
+	}
 	c.root.runCommand("gc", "run", "--grace", "0s")
 	model.checkKeys()
 	c.root.runCommand("verify")
