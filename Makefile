@@ -44,7 +44,7 @@ test-large:
 	go test -timeout 30m ./test -full -run 'TestLargeReadsStayWithinMemoryLimit|TestOtherReleaseIsRefused|TestBackupsAreConsistentUnderFaults|TestRetentionHoldsUnderFaults|TestRetiredFilesCountAgainstDiskLimit|TestWritesStopAtDiskLimitAndResume/(equal_disks|small_minority)/32KiB_values_in_16_ranges'
 
 # Runs this tree beside the previous release, which is built from the repository's history.
-PREVIOUS_COMMIT := 8c686dcd
+PREVIOUS_COMMIT := 8ce85879
 PREVIOUS_RELEASE := bin/previous-$(PREVIOUS_COMMIT)
 UPGRADE_NODES ?= 3
 test-upgrade: $(PREVIOUS_RELEASE)/previous_client

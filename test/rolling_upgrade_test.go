@@ -362,7 +362,7 @@ func TestRollingUpgradeIsolatesReplacedNodeOfPreviousRelease(t *testing.T) {
 	commands.runDataCommands()
 }
 
-// The cluster has cluster version 3, which this release does not write.
+// The cluster has cluster version 4, which this release does not write.
 func TestRollingUpgradeMigratesUnfinalizedPreviousReleaseAfterStop(t *testing.T) {
 	c := startMixedCluster(t, clusterOptions{clusterVersion: version.PreviousCluster - 1})
 	model := newKeyModel(c.testCluster)
@@ -392,9 +392,6 @@ func TestRollingUpgradeMigratesUnfinalizedPreviousReleaseAfterStop(t *testing.T)
 	c.runOperatorCommands(c.newProgram)
 	if status := c.getUpgradeStatus(); status.ActiveVersion != version.PreviousCluster {
 		t.Errorf("the status is %+v, expected active version %d", status, version.PreviousCluster)
-	}
-	if result := commands.tryCommand("import", "run", "--prefix", "old/", "--format", "jsonl", c.writeImportFile("old/1")); !strings.Contains(result.errorOutput, "may have been deleted") {
-		t.Errorf("an import into a cluster without a record of its deletions gave %+v, expected a refusal", result)
 	}
 	commands.runCommand("upgrade", "finalize")
 	model.checkKeys()

@@ -190,14 +190,6 @@ func TestRunThatIsKilledWhileItBeginsAdmitsNoRunWithoutOption(t *testing.T) {
 	})
 }
 
-func TestRunBeginsNoImportBeforeFinalization(t *testing.T) {
-	nodetest.Run(t, nodetest.Options{ClusterVersion: version.PreviousCluster}, func(c *nodetest.Cluster) {
-		f := newImportFixture(t, c)
-		f.prepareAfterErasure()
-		f.requireStates()
-	})
-}
-
 func TestKnownIssueCanceledImportHidesHotCopies(t *testing.T) {
 	testcheck.ExpectTriggeredFailure(t, "a hot key needs the bucket after a canceled run", func(hasRun bool) (hasFailed bool) {
 		runImportTest(t, func(f *importFixture) {
@@ -310,16 +302,6 @@ func TestImportContinuesAcrossFinalization(t *testing.T) {
 	})
 }
 
-func TestRepeatOfInterruptedLastStepRevivesNoKeyBeforeFinalization(t *testing.T) {
-	nodetest.Run(t, nodetest.Options{ClusterVersion: version.PreviousCluster}, func(c *nodetest.Cluster) {
-		f := newImportFixture(t, c)
-		erased := f.beginAndErase()
-		f.interruptCommand(importapi.EndRange.Name, 1, f.runWithClient)
-		f.ExpectImported(f.rows, erased...)
-		f.requireRefusal("may have been deleted")
-	})
-}
-
 func TestClientWithoutRecordsRevivesNoKey(t *testing.T) {
 	runImportTest(t, func(f *importFixture) {
 		beginRange := func(prefix keyspace.Key) kv.Status {
@@ -406,41 +388,6 @@ func TestFinishedRunLeavesNoExposedRows(t *testing.T) {
 				t.Errorf("range %d has not uploaded the writes that precede its rows", replica.State.Descriptor.ID)
 			}
 		}
-	})
-}
-
-func TestClientWithoutRecordsContinuesInheritedImport(t *testing.T) {
-	nodetest.Run(t, nodetest.Options{ClusterVersion: version.PreviousCluster}, func(c *nodetest.Cluster) {
-		f := newImportFixture(t, c)
-		f.beginImport()
-		f.RequireNoError(upgrade.FinalizeUpgrade(c.Router, c.GetDeadline()))
-		status, err := f.getClient().GetStatus("")
-		f.RequireNoError(err)
-		span, id := importapi.GetSpan(""), status.Holds[0].ID
-		_, err = router.CallRange(f.Router, importapi.BeginRange, "a", importapi.BeginRequest{Span: span, ID: id, AllowsDeletedKeys: true}, f.GetDeadline())
-		f.RequireNoError(err)
-		_, err = router.CallRange(f.Router, importapi.EndRange, "a", importapi.SpanRequest{Span: span, ID: id}, f.GetDeadline())
-		f.RequireNoError(err)
-		f.requireStates()
-	})
-}
-
-func TestRunAfterClientWithoutRecordsEndsInheritedImportNeedsNewBegin(t *testing.T) {
-	nodetest.Run(t, nodetest.Options{ClusterVersion: version.PreviousCluster}, func(c *nodetest.Cluster) {
-		f := newImportFixture(t, c)
-		f.options.AllowsDeletedKeys = true
-		f.beginImport()
-		f.RequireNoError(upgrade.FinalizeUpgrade(c.Router, c.GetDeadline()))
-		f.DeleteRange(f.getSpan(990, 1010))
-		status, err := f.getClient().GetStatus("")
-		f.RequireNoError(err)
-		request := importapi.SpanRequest{Span: importapi.GetSpan(""), ID: status.Holds[0].ID}
-		_, err = router.CallRange(f.Router, importapi.EndRange, "a", request, f.GetDeadline())
-		f.RequireNoError(err)
-		f.requireRefusal("has finished")
-		f.beginImport()
-		f.RequireNoError(f.runImport())
-		f.requireImported()
 	})
 }
 

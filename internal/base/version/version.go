@@ -8,20 +8,23 @@ import (
 )
 
 // Release is the number of this release.
-const Release = "0.5"
+const Release = "0.6"
 
-// Cluster5 is the cluster version of release 0.5. A gate names the version that introduced its format, and never
+// The cluster versions of releases 0.5 and 0.6. A gate names the version that introduced its format, and never
 // Cluster, so that the next release's upgrade leaves it open.
-const Cluster5 = 5
+const (
+	Cluster5 = 5
+	Cluster6 = 6
+)
 
 // The version of each format.
 const (
 	// Client covers client frames and the methods that they carry, between nodes too.
 	Client = 1
 	// Cluster covers log entries, replicated state and the rules that apply the one to the other.
-	Cluster = Cluster5
+	Cluster = Cluster6
 	// PreviousCluster is that of the previous release, whose formats a cluster writes until its upgrade is finalized.
-	PreviousCluster = 4
+	PreviousCluster = 5
 	// Peer covers peer frames with their Raft messages.
 	Peer = 2
 	// Witness covers the saved boot history and the witness objects.

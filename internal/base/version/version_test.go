@@ -8,7 +8,7 @@ import (
 func TestCheckFieldsFindsNewFieldAtAnyDepth(t *testing.T) {
 	type element struct {
 		Released int
-		Added    []int `since:"5"`
+		Added    []int `since:"6"`
 	}
 	type record struct {
 		Pointer *element

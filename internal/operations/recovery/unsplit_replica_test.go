@@ -9,7 +9,6 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/operations/recovery"
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
@@ -138,17 +137,6 @@ func TestCopyOfDroppedChildEndsWithItsSplit(t *testing.T) {
 			t.Fatalf("the survivor has %d detached copies, expected 1", len(captures))
 		} else if entryCount := len(captures[0].Checkpoint.Entries); entryCount != 1 {
 			t.Errorf("the detached copy has %d entries, expected only the split", entryCount)
-		}
-	})
-}
-
-func TestUnsplitReplicaEnclosesNoRangeBeforeFinalization(t *testing.T) {
-	options := newRangeOptions(6)
-	options.ClusterVersion = version.PreviousCluster
-	nodetest.Run(t, options, func(c *nodetest.Cluster) {
-		missSplit(c, func() { moveRange(c, "n", c.Nodes[3], c.Nodes[0], c.Nodes[2]) })
-		if _, isInstalled := c.Nodes[2].GetHost().GetReplica(c.Router.GetDirectory().Find([]byte("n")).Descriptor.ID); isInstalled {
-			t.Error("the node has overlapping replicas, which release 0.4 cannot run")
 		}
 	})
 }
