@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/base/invariant"
 	"github.com/curlew-grid/tierkv/internal/devtools/sim"
 )
 
@@ -38,6 +39,7 @@ func main() {
 	}
 	// Runs are small and short-lived, so collecting less often costs little memory.
 	debug.SetGCPercent(400)
+	invariant.SetExhaustive(true)
 	run := runSeeds
 	if *logLevel != "" {
 		run = replaySeed
