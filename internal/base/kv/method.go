@@ -38,7 +38,7 @@ type GetRoutesRequest struct {
 	KnownAddresses uint64 `cbor:"2,keyasint,omitempty"`
 	// Keys, unless empty, selects the routes of those keys instead.
 	Keys []keyspace.Key `cbor:"3,keyasint,omitempty"`
-	// AcceptsCompression, in a handshake, asks for compressed frames on its stream. A node of 0.3 ignores it.
+	// AcceptsCompression, in a handshake, asks for compressed frames on its stream.
 	AcceptsCompression bool `cbor:"4,keyasint,omitempty"`
 }
 
@@ -52,17 +52,24 @@ type Recoveries struct {
 	NextNodeID keyspace.NodeID `cbor:"4,keyasint"`
 }
 
-// Capabilities are the extensions of client frames that a node reads. A client of 0.3 uses only those that are set.
+// Capabilities are the extensions of client frames that a node reads. A client of 0.5 uses only those that are set.
 type Capabilities struct {
 	CanRelay             bool `cbor:"5,keyasint,omitempty"`
 	CanDecompress        bool `cbor:"7,keyasint,omitempty"`
 	CanAvoidBucket       bool `cbor:"8,keyasint,omitempty"`
 	CanReauthorize       bool `cbor:"9,keyasint,omitempty"`
 	CanWritesAvoidBucket bool `cbor:"10,keyasint,omitempty"`
+	CanPackPages         bool `cbor:"36,keyasint,omitempty"`
+	CanReadCompactPuts   bool `cbor:"41,keyasint,omitempty"`
+	CanReadImportFields  bool `cbor:"50,keyasint,omitempty"`
+	CanReadDeadlines     bool `cbor:"55,keyasint,omitempty"`
 }
 
-// AllCapabilities is what every node since 0.3 sends, and what a router requires.
-var AllCapabilities = Capabilities{CanRelay: true, CanDecompress: true, CanAvoidBucket: true, CanReauthorize: true, CanWritesAvoidBucket: true}
+// AllCapabilities is what every node since 0.5 sends, and what a router requires.
+var AllCapabilities = Capabilities{
+	CanRelay: true, CanDecompress: true, CanAvoidBucket: true, CanReauthorize: true, CanWritesAvoidBucket: true,
+	CanPackPages: true, CanReadCompactPuts: true, CanReadImportFields: true, CanReadDeadlines: true,
+}
 
 // GetRoutesResponse holds routes in key order, possibly with gaps.
 type GetRoutesResponse struct {
@@ -71,19 +78,11 @@ type GetRoutesResponse struct {
 	// Addresses is nil if AddressDigest equals KnownAddresses. Encoding them for each of 600 reconnecting nodes would keep a slow node slow.
 	Addresses     map[keyspace.NodeID]string `cbor:"3,keyasint"`
 	AddressDigest uint64                     `cbor:"4,keyasint,omitempty"`
-	// CanReadCompactPuts is set if the node reads the requests of FrameContext.AppendRequest.
-	CanReadCompactPuts bool `cbor:"41,keyasint,omitempty"`
 	// NodeID is the node that answers.
 	NodeID keyspace.NodeID `cbor:"6,keyasint,omitempty"`
 	// RebuildCount is that of the node's Recoveries.
 	RebuildCount uint32 `cbor:"31,keyasint,omitempty"`
 	// Recoveries accompanies Addresses, if `recover range` has removed a node.
 	Recoveries *Recoveries `cbor:"30,keyasint,omitempty"`
-	// CanPackPages is set if the node reads Request.MaxPageSize.
-	CanPackPages bool `cbor:"36,keyasint,omitempty"`
-	// CanReadImportFields is set if the node reads Request.IsCountedDelete, and the Authorization of a range method.
-	CanReadImportFields bool `cbor:"50,keyasint,omitempty"`
-	// CanReadDeadlines is set if the node reads Request.Deadline.
-	CanReadDeadlines bool `cbor:"55,keyasint,omitempty"`
 	Capabilities
 }

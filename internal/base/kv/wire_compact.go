@@ -29,7 +29,7 @@ func (c *FrameContext) recordRequest(request *Request) {
 	}
 }
 
-// AppendRequest is the function of that name for a node with GetRoutesResponse.CanReadCompactPuts.
+// AppendRequest is the function of that name, and omits what a put shares with the frame's previous write.
 func (c *FrameContext) AppendRequest(frame []byte, tag uint64, request *Request) []byte {
 	if request.Deadline != c.deadline && request.Kind.IsWrite() {
 		c.deadline = request.Deadline

@@ -165,7 +165,6 @@ func (c *Cluster) serveGetRoutes(nodeID keyspace.NodeID, request *kv.Request) kv
 	}
 	return kv.Response{Value: codec.Marshal(kv.GetRoutesResponse{
 		ClusterID: c.id, Routes: c.routes.SelectRoutes(selection), Addresses: c.addresses, NodeID: nodeID, Capabilities: kv.AllCapabilities,
-		CanReadCompactPuts: nodeID != 3,
 	})}
 }
 

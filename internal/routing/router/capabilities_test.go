@@ -43,25 +43,11 @@ func TestGetThatAvoidsBucketIsNotRetried(t *testing.T) {
 
 func TestNodeWithoutAllCapabilitiesIsRefused(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
-		handshake := kv.GetRoutesResponse{ClusterID: keyspace.ClusterID{1}, Capabilities: kv.Capabilities{CanRelay: true, CanDecompress: true}}
+		handshake := kv.GetRoutesResponse{ClusterID: keyspace.ClusterID{1}, Capabilities: kv.AllCapabilities}
+		handshake.CanReadDeadlines = false
 		f.router = New(Options{Scheduler: f.scheduler, Dialer: &countingDialer{fixture: f, handshake: codec.Marshal(handshake)}, Endpoints: []string{"n1:1"}})
-		if response := f.router.Execute(newPut("k", "v"), time.Time{}); !strings.Contains(response.Message, "precedes 0.3") {
+		if response := f.router.Execute(newPut("k", "v"), time.Time{}); !strings.Contains(response.Message, "precedes 0.5") {
 			t.Errorf("the response is %+v, expected a refusal that names the release", response)
 		}
 	})
-}
-
-func TestImportFieldsReachOnlyNodesThatReadThem(t *testing.T) {
-	request := kv.Request{Kind: kv.KindDelete, Key: []byte("k"), Condition: kv.ConditionPresent, IsCountedDelete: true}
-	method := kv.Request{Kind: kv.KindRangeMethod, Key: []byte("k"), Method: "m", Authorization: &kv.Authorization{UserName: "alice"}}
-	for _, isSupported := range []bool{false, true} {
-		c := &connection{canReadImportFields: isSupported}
-		var sentRequest, sentMethod kv.Request
-		reader := codec.NewReader(c.appendRequest(c.appendRequest(nil, 1, classData, &request), 2, classData, &method))
-		kv.ReadRequest(&reader, &sentRequest)
-		kv.ReadRequest(&reader, &sentMethod)
-		if sentRequest.Condition != kv.ConditionPresent || sentRequest.IsCountedDelete != isSupported || (sentMethod.Authorization != nil) != isSupported {
-			t.Errorf("with support %t, the node receives %+v and %+v", isSupported, sentRequest, sentMethod)
-		}
-	}
 }

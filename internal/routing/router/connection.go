@@ -67,7 +67,6 @@ type connection struct {
 	hasFailed atomic.Bool
 	// isCompressing halves the bytes of small puts, which otherwise fill the link of a busy client.
 	isCompressing atomic.Bool
-	canPackPages  atomic.Bool
 	// failure explains why operations are not accepted. A successor inherits it without the mutex.
 	failure atomic.Pointer[string]
 	// rejection is failure if that is about the credentials or the release of either side, and otherwise nil.
@@ -105,12 +104,10 @@ type connection struct {
 	// misrouted holds the operations that removeLateOperations has found to belong to another node. Only the sender uses it.
 	misrouted []*Operation
 
-	// canCompactPuts and canReadImportFields come from the handshake. frameContext belongs to the frame that is being encoded.
-	canCompactPuts      bool
-	canReadImportFields bool
-	// sendsDeadlines is set if this router belongs to a node, and the handshake has CanReadDeadlines.
+	// sendsDeadlines is set after the handshake if this router belongs to a node.
 	sendsDeadlines bool
-	frameContext   kv.FrameContext
+	// frameContext belongs to the frame that is being encoded.
+	frameContext kv.FrameContext
 
 	isHandshakeQueued   bool
 	isHandshakeInFlight bool
@@ -266,12 +263,11 @@ func (c *connection) finishHandshake(response *kv.Response) {
 	if response.Status != kv.StatusOK {
 		err = errors.New(cmp.Or(response.Message, response.Status.String()))
 	} else if err = codec.Unmarshal(response.Value, &cluster); err == nil && cluster.Capabilities != kv.AllCapabilities {
-		err = fmt.Errorf("%w: it precedes 0.3, so use the client of the node's release", ErrIncompatible)
+		err = fmt.Errorf("%w: it precedes 0.5, so use the client of the node's release", ErrIncompatible)
 	} else if err == nil {
 		c.clusterID.Store(new(cluster.ClusterID))
 		c.rebuildCount.Store(cluster.RebuildCount)
 		c.nodeID.Store(uint32(cluster.NodeID))
-		c.canPackPages.Store(cluster.CanPackPages)
 		if err = c.router.learnCluster(&cluster); err == nil {
 			err = c.router.checkNotReplaced(c)
 		}
@@ -282,8 +278,8 @@ func (c *connection) finishHandshake(response *kv.Response) {
 	switch {
 	case c.state == stateFailed:
 	case err == nil:
-		c.state, c.canCompactPuts, c.canReadImportFields = stateReady, cluster.CanReadCompactPuts, cluster.CanReadImportFields
-		c.sendsDeadlines = cluster.CanReadDeadlines && c.router.options.Local != nil
+		c.state = stateReady
+		c.sendsDeadlines = c.router.options.Local != nil
 		c.isCompressing.Store(c.shouldCompress())
 	case c.state != stateReady:
 		c.setFailure(err)

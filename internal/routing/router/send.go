@@ -165,20 +165,8 @@ func (c *connection) appendRequest(frame []byte, tag uint64, class requestClass,
 	if request.Condition != kv.ConditionNone && class != classColdConditional && request.Kind.IsWrite() {
 		attempt := *request
 		attempt.AvoidsBucket, request = true, &attempt
-	} else if request.MaxPageSize > 0 && !c.canPackPages.Load() {
-		attempt := *request
-		attempt.MaxPageSize, request = 0, &attempt
 	}
-	if !c.canReadImportFields && (request.IsCountedDelete || request.Kind == kv.KindRangeMethod) {
-		attempt := *request
-		if attempt.IsCountedDelete, request = false, &attempt; attempt.Kind == kv.KindRangeMethod {
-			attempt.Authorization = nil
-		}
-	}
-	if c.canCompactPuts {
-		return c.frameContext.AppendRequest(frame, tag, request)
-	}
-	return kv.AppendRequest(frame, tag, request)
+	return c.frameContext.AppendRequest(frame, tag, request)
 }
 
 // beginAttempt gives a write a new ID and stamp while no earlier attempt can have taken effect,

@@ -35,12 +35,8 @@ func (m *member) getRoutes(request kv.GetRoutesRequest) (kv.GetRoutesResponse, e
 		addresses, recoveries = nil, nil
 	}
 	return kv.GetRoutesResponse{
-		CanReadCompactPuts: true,
-
 		ClusterID: m.identity.ClusterID, Routes: m.Directory.SelectRoutes(request), Recoveries: recoveries, RebuildCount: state.CountRebuilds(),
-		Addresses: addresses, AddressDigest: digest, Capabilities: kv.AllCapabilities, CanPackPages: true, NodeID: m.identity.NodeID,
-		CanReadImportFields: true,
-		CanReadDeadlines:    true,
+		Addresses: addresses, AddressDigest: digest, Capabilities: kv.AllCapabilities, NodeID: m.identity.NodeID,
 	}, nil
 }
 
