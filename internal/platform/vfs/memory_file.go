@@ -41,6 +41,15 @@ func (c *content) getBlock(index int64) *[BlockSize]byte {
 	return c.blocks[index].data
 }
 
+// copyBytes fills buffer from offset, up to the end of the file, and returns the number of bytes.
+func (c *content) copyBytes(buffer []byte, offset int64) (count int) {
+	for length := int(min(int64(len(buffer)), c.size-offset)); count < length; {
+		position := offset + int64(count)
+		count += copy(buffer[count:length], c.getBlock(position / BlockSize)[position%BlockSize:])
+	}
+	return count
+}
+
 func (c *content) getWritableBlock(index int64) *[BlockSize]byte {
 	b := &c.blocks[index]
 	if b.data == nil {
@@ -106,10 +115,7 @@ func (f *memoryFile) readVersion(version *content, buffer []byte, offset int64) 
 			return fs.ErrInvalid
 		}
 		f.inode.evictPages(current, f.disk.scheduler.Random(), readEvictionRate)
-		for length := int(min(int64(len(buffer)), version.size-offset)); count < length; {
-			position := offset + int64(count)
-			count += copy(buffer[count:length], version.getBlock(position / BlockSize)[position%BlockSize:])
-		}
+		count = version.copyBytes(buffer, offset)
 		return nil
 	})
 	if err == nil && count < len(buffer) {

@@ -68,6 +68,8 @@ type File interface {
 	// caller must write all of data with WriteAt. That is the result if the disk is full, or if the address, length or
 	// offset is not a multiple of its sector size.
 	WriteDirect(data []byte, offset int64, durability Durability) error
+	// NewResidentReader returns a reader that is valid until Close.
+	NewResidentReader() ResidentReader
 	GetSize() (int64, error)
 	GetStatus() (FileStatus, error)
 	// GetAllocatedBytes returns the disk space that the file takes, which excludes its holes.

@@ -12,6 +12,7 @@ type metrics struct {
 	installedSnapshots, absorbedReplicas, overflowBytes         prometheus.Counter
 	incrementalSnapshots, retainingSnapshots, backfillBytes     prometheus.Counter
 	removedReplicas, damagedReplicas, overloadRefusals          prometheus.Counter
+	residentGets                                                prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -36,6 +37,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		damagedReplicas:      newCounter("replicas_damaged", "Replicas in which a corrupt hot table was found."),
 		droppedMessageBytes:  newCounter("overload_dropped_bytes", "Bytes of Raft messages dropped because a worker's inbox was full."),
 		streamedEntries:      newCounter("streamed_entries", "Log entries sent as leader in the frames of replication streams."),
+		residentGets:         newCounter("resident_gets", "Gets that a worker answered from hot tables in memory, without a task."),
 		conditionLookups:     newCounter("condition_lookups", "Keys of conditional writes that were read from tables."),
 		overloadRefusals:     newCounter("overload_refusals", "Requests refused for lack of memory or CPU time."),
 	}

@@ -234,7 +234,14 @@ func (m *model) getValue(v view, key []byte) ([]byte, table.Presence, error) {
 			return value, presence, nil
 		}
 	}
-	if value, presence, err := v.hot.Get(key); presence != table.Absent || err != nil {
+	var resident engine.ResidentReader
+	resident.SetStepLimit(8)
+	value, presence, isAnswered := resident.Get(v.hot, key)
+	var err error
+	if !isAnswered {
+		value, presence, err = v.hot.Get(key)
+	}
+	if presence != table.Absent || err != nil {
 		return value, presence, err
 	}
 	return m.getColdValue(v.state.Manifest, key)
