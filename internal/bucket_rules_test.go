@@ -88,7 +88,6 @@ func TestEveryGETIsVerified(t *testing.T) {
 		"cluster/ownership":     {1, "decodeRecord checks the record's checksum"},
 		"operations/backup":     {1, "the command verifies the whole object that the chunks make"},
 		"operations/importfile": {1, "readExtent compares bodies, and checkObject the checksum"},
-		"operations/verify":     {1, "checkLastByte ignores the body"},
 		"replication/peer":      {1, "openEnvelope checks the record's checksum"},
 		"storage/overflow":      {2, "ReadFile sets Verify afterwards"},
 		"tiering":               {2, "table.InMemory.Verify checks each table of the extent"},

@@ -90,7 +90,8 @@ func runCopyJob(command *cobra.Command, flags *clientFlags, location *locationFl
 			report, err = run(current, options)
 			return err
 		})
-		if err != nil && (!errors.Is(err, backup.ErrIncomplete) || report.Summary == nil) {
+		isFinished := errors.Is(err, backup.ErrIncomplete) || errors.Is(err, backup.ErrExpiring)
+		if err != nil && (!isFinished || report.Summary == nil) {
 			return err
 		}
 		return errors.Join(err, printBackupReport(current, verb, report))
@@ -175,7 +176,7 @@ func newBackupVerifyCommand() *cobra.Command {
 		Use:   "verify --to URL",
 		Short: "Read a whole backup and check its checksums; needs no cluster",
 		Long: `Read a whole backup and check its checksums.
-The exit code is 1 if a file is missing or damaged, or if the backup is incomplete or does not exist.`,
+The exit code is 1 if a file is missing, damaged or subject to a lifecycle rule, or if the backup is incomplete or does not exist.`,
 		Args: cobra.NoArgs,
 	}
 	flags, location := addClientFlags(command, noTimeout), addLocationFlags(command, "to")

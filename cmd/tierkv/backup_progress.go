@@ -65,7 +65,7 @@ func printProgress(output io.Writer, progress backup.Progress, elapsed time.Dura
 func classifyBackupError(err error) error {
 	switch {
 	case errors.Is(err, backup.ErrDamaged) || errors.Is(err, backup.ErrNoBackup) || objstore.IsDamage(err),
-		errors.Is(err, backup.ErrIncomplete):
+		errors.Is(err, backup.ErrIncomplete) || errors.Is(err, backup.ErrExpiring):
 		return &exitError{err, exitCheckFailed}
 	case errors.Is(err, objstore.ErrMisconfigured) || errors.Is(err, backup.ErrAmbiguous):
 		return &exitError{err, exitUsage}

@@ -73,6 +73,8 @@ Its exit code is also 1 if other named snapshots keep unreferenced objects, or a
 			case report.LostObjects > 0:
 				return &exitError{fmt.Errorf("%d referenced objects are missing or truncated, and no replica could rebuild them; the first is %s",
 					report.LostObjects, report.FirstLostObject), exitCheckFailed}
+			case report.Expiration != "":
+				return newCheckError("%s; remove that rule", keyspace.FormatText(report.Expiration))
 			case report.UnuploadedDeletions > 0:
 				return &exitError{fmt.Errorf("recovery point %d may lack the range deletions of %d spans, whose ranges could not be uploaded; "+
 					"see `tierkv status`, and repeat this command", report.PointID, report.UnuploadedDeletions), exitCheckFailed}

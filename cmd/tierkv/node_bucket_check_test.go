@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"io"
 	"log/slog"
 	"net/http"
@@ -33,5 +34,24 @@ func TestRestartDoesNotWaitForSlowBucketCheck(t *testing.T) {
 	}
 	if code := getExitCode(err); code != exitUsage {
 		t.Errorf("a late NoSuchBucket gives the exit code %d (%v), expected %d", code, err, exitUsage)
+	}
+}
+
+func TestIgnoredConditionsStopOnlyFirstStart(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(w, "<ListBucketResult/>")
+	}))
+	defer server.Close()
+	config := objstore.S3Config{Endpoint: server.URL, Bucket: "tierkv", UsePathStyle: true, AccessKey: "key", SecretKey: "secret"}
+	bucket, err := objstore.NewS3(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkErr, logger := bucket.CheckBucket(time.Time{}), slog.New(slog.DiscardHandler)
+	if err := classifyBucketError(checkErr, config.Bucket, false, logger); !errors.Is(err, objstore.ErrConditionsIgnored) {
+		t.Errorf("a first start gives %v, expected ErrConditionsIgnored", err)
+	}
+	if err := classifyBucketError(checkErr, config.Bucket, true, logger); err != nil {
+		t.Errorf("a restart gives %v, expected none", err)
 	}
 }

@@ -249,9 +249,12 @@ func openObjectStore(
 }
 
 // classifyBucketError fails on a wrong bucket, but not on an outage, which must not keep a node from starting (I5).
-// Denied access may be such an outage, so it stops only a node's first start.
+// Denied access may be such an outage, so it stops only a node's first start. So does a server that ignores conditional
+// puts, since the data in it must stay readable.
 func classifyBucketError(err error, bucket string, hasStartedBefore bool, logger *slog.Logger) error {
 	switch isMisconfigured := errors.Is(err, objstore.ErrMisconfigured); {
+	case errors.Is(err, objstore.ErrConditionsIgnored) && hasStartedBefore:
+		logger.Error("starting without uploads", "error", err)
 	case isMisconfigured && !objstore.IsDenial(err):
 		return newUsageError("bucket %s: %w", bucket, err)
 	case isMisconfigured && !hasStartedBefore:

@@ -90,6 +90,13 @@ func newS3simFaultCommand() *cobra.Command {
 	flags.StringVar(&faults.RequiredKMSKey, "require-kms-key", "", "deny puts that do not name this KMS `key`")
 	flags.BoolVar(&faults.IsKMSKeyDisabled, "disable-kms-key", false, "answer 400 KMS.DisabledException to puts and gets")
 	flags.BoolVar(&faults.IsDirectoryBucket, "directory-bucket", false, "refuse to list a prefix that does not end in /")
+	flags.BoolVar(&faults.IgnoresIfMatch, "ignore-if-match", false, "store a put whatever its If-Match says")
+	flags.BoolVar(&faults.IgnoresIfNoneMatch, "ignore-if-none-match", false, "store a put whatever its If-None-Match says")
+	flags.Float64Var(&faults.ConflictRate, "conflict-rate", 0, "share of conditional puts that fail with 409, from 0 to 1")
+	flags.StringVar(&faults.ExpiringNamePart, "expiring-names", "",
+		"announce an expiration for objects whose names contain this `text`; nothing is deleted")
+	flags.DurationVar(&faults.ClockSkew, "clock-skew", 0,
+		"offset of the server's clock; requests signed over 15 minutes from it get 403 RequestTimeTooSkewed")
 	setS3simCall(command, func(ctx context.Context, endpoint string) error {
 		if err := faults.Validate(); err != nil {
 			return newUsageError("%w", err)

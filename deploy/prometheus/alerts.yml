@@ -115,6 +115,12 @@ groups:
         annotations:
           summary: "{{ $value }} referenced objects are missing from the bucket, so reads of their keys fail."
           runbook: Run `tierkv verify` to list them. Copy them from a backup or an object version, and check the bucket's lifecycle rules.
+      - alert: TierkvObjectsExpiring
+        expr: max(tierkv_object_expiration_announced) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A lifecycle rule of the bucket will delete objects of the cluster, so eviction has stopped.
+          runbook: Remove the rule that `tierkv status` names, or limit it to noncurrent versions or other prefixes. Then run `tierkv verify`.
       - alert: TierkvRetentionBlocked
         expr: tierkv_retention_blocked_ranges > 0
         for: 1h

@@ -21,6 +21,7 @@ tests:
       - {series: tierkv_backlog_bytes, values: "100x10 700+10x500"}
       - {series: tierkv_backlog_limit_bytes, values: "1000x510"}
       - {series: tierkv_object_store_failing, values: "0x10 1x500"}
+      - {series: tierkv_object_expiration_announced, values: "0x10 1x500"}
       - {series: tierkv_gc_lost_objects, values: "0x10 1x500"}
       - {series: tierkv_recovery_point_age_seconds, values: "0+60x510"}
       - {series: tierkv_recovery_loss_window_seconds, values: "3600+60x510"}
@@ -41,4 +42,4 @@ tests:
       - {series: tierkv_certificate_expiry_timestamp_seconds, values: "1220000x510"}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 10m, exp_samples: []}
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 8h, exp_samples: [{labels: "{}", value: 19}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 8h, exp_samples: [{labels: "{}", value: 20}]}

@@ -157,3 +157,19 @@ func confirmDamage(services *nodeapi.Services, references []manifest.Reference, 
 	}
 	return damaged, nil
 }
+
+// CheckObject examines the attributes of the object behind a reference. It returns a *DamageError if the object is
+// truncated, even after the table, and an *objstore.ExpirationError if a lifecycle rule will delete it.
+func CheckObject(services *nodeapi.Services, reference manifest.Reference, timeout time.Duration) error {
+	name := services.GetObjectName(reference.Table.Object)
+	attributes, err := services.Objects.GetAttributes(objstore.PriorityCollection, name, services.Scheduler.Now().Add(timeout))
+	if err == nil && attributes.Size < reference.Table.ObjectSize {
+		err = fmt.Errorf("%w: it has %d bytes, expected %d", objstore.ErrTruncated, attributes.Size, reference.Table.ObjectSize)
+	}
+	if objstore.IsDamage(err) {
+		return &DamageError{Reference: reference, ObjectName: name, Cause: err}
+	} else if err != nil {
+		return err
+	}
+	return attributes.CheckExpiration(name)
+}

@@ -128,6 +128,8 @@ type NodeDescription struct {
 	HasUnreadableKeys bool `cbor:"15,keyasint,omitempty"`
 	// IsObjectStoreThrottled is set while the bucket keeps refusing some of the node's requests for their rate.
 	IsObjectStoreThrottled bool `cbor:"134,keyasint,omitempty"`
+	// AnnouncedExpiration is set while the node knows that a lifecycle rule will delete objects of the cluster.
+	AnnouncedExpiration string `cbor:"210,keyasint,omitempty"`
 	// NodeID tells a caller that knows only an address which node has answered.
 	NodeID keyspace.NodeID `cbor:"80,keyasint,omitempty"`
 }

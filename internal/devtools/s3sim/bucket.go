@@ -9,7 +9,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 
@@ -31,7 +30,7 @@ var (
 	copyBuffers = sync.Pool{New: func() any { return new([copyBufferSize]byte) }}
 )
 
-// bucket keeps each object as one plain file, with no index beside it, so that removing or editing a file damages exactly that object.
+// bucket keeps each object as one plain file, with no stored index, so that removing or editing a file damages exactly that object.
 type bucket struct {
 	directory        string
 	stagingDirectory string
@@ -39,6 +38,7 @@ type bucket struct {
 	nameLocks [nameLockCount]sync.Mutex
 	lockSeed  maphash.Seed
 	etags     etagCache
+	index     nameIndex
 }
 
 func openBucket(dataDirectory, name string) (*bucket, error) {
@@ -47,6 +47,7 @@ func openBucket(dataDirectory, name string) (*bucket, error) {
 		stagingDirectory: filepath.Join(dataDirectory, "staging"),
 		lockSeed:         maphash.MakeSeed(),
 	}
+	b.index.directory = b.directory
 	if err := errors.Join(os.RemoveAll(b.stagingDirectory), os.MkdirAll(b.stagingDirectory, 0o750), os.MkdirAll(b.directory, 0o750)); err != nil {
 		return nil, err
 	}
@@ -187,29 +188,21 @@ type listedObject struct {
 }
 
 // listObjects returns, in name order, the first limit objects that have the prefix and sort after startAfter.
-func (b *bucket) listObjects(prefix, startAfter string, limit int) ([]listedObject, error) {
-	entries, err := os.ReadDir(b.directory)
-	if err != nil {
-		return nil, err
-	}
-	var names []string
-	for _, entry := range entries {
-		if name, err := url.PathUnescape(entry.Name()); err == nil && name > startAfter && strings.HasPrefix(name, prefix) {
-			names = append(names, name)
+func (b *bucket) listObjects(prefix, startAfter string, limit int) (objects []listedObject, _ error) {
+	for len(objects) < limit {
+		names, err := b.index.listNames(prefix, startAfter, limit-len(objects))
+		if err != nil || len(names) == 0 {
+			return objects, err
 		}
-	}
-	slices.Sort(names)
-	var objects []listedObject
-	for _, name := range names {
-		if len(objects) == limit {
-			break
+		for _, name := range names {
+			info, err := os.Stat(b.getPath(name))
+			if err == nil {
+				objects = append(objects, listedObject{name, info})
+			} else if !errors.Is(err, fs.ErrNotExist) {
+				return nil, err
+			}
 		}
-		info, err := os.Stat(b.getPath(name))
-		if err == nil {
-			objects = append(objects, listedObject{name, info})
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
+		startAfter = names[len(names)-1]
 	}
 	return objects, nil
 }

@@ -24,6 +24,7 @@ func newError(status int, code, format string, arguments ...any) *apiError {
 
 var (
 	errPreconditionFailed = newError(http.StatusPreconditionFailed, "PreconditionFailed", "the object does not satisfy If-Match or If-None-Match")
+	errConflict           = newError(http.StatusConflict, "ConditionalRequestConflict", "a concurrent request conflicts with this one")
 	errInjected           = newError(http.StatusInternalServerError, "InternalError", "injected fault")
 	errSlowDown           = newError(http.StatusServiceUnavailable, "SlowDown", "the request rate exceeds the throttle")
 	errNoSuchKey          = newError(http.StatusNotFound, "NoSuchKey", "the object does not exist")

@@ -40,7 +40,7 @@ func (s *Server) putObject(e exchange) error {
 		staged.discardFile()
 		return newError(http.StatusBadRequest, "BadDigest", "the body's CRC-32C is %s, not %q", staged.checksum, expected)
 	}
-	condition := putCondition{expectedETag: e.request.Header.Get("If-Match"), mustBeAbsent: e.request.Header.Get("If-None-Match") == "*"}
+	condition := s.protocol.getPutCondition(e.request)
 	if e.decision.Outcome == objstore.OutcomeDelayedWrite {
 		go s.applyLatePut(e, staged, condition)
 		return errInjected
@@ -59,6 +59,7 @@ func (s *Server) putObject(e exchange) error {
 		return errInjected
 	}
 	e.writer.Header().Set("ETag", etag)
+	e.announceExpiration()
 	// The file is not encrypted.
 	for _, name := range []string{encryptionHeader, kmsKeyHeader} {
 		e.writer.Header()[name] = e.request.Header[name]
@@ -100,7 +101,7 @@ func (s *Server) getObject(e exchange) error {
 		status = http.StatusPartialContent
 		header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", offset, offset+length-1, info.Size()))
 	case e.request.Header.Get("X-Amz-Checksum-Mode") == "ENABLED" && !e.decision.OmitsChecksum:
-		_, checksum, err := copyWithChecksum(io.Discard, file)
+		checksum, err := s.bucket.etags.getChecksum(e.name, file, info)
 		if err != nil {
 			return err
 		}
@@ -113,6 +114,7 @@ func (s *Server) getObject(e exchange) error {
 	header.Set("Content-Length", strconv.FormatInt(length, 10))
 	header.Set("ETag", etag)
 	header.Set("Last-Modified", info.ModTime().UTC().Format(http.TimeFormat))
+	e.announceExpiration()
 	e.writer.WriteHeader(status)
 	if e.request.Method == http.MethodGet && length > 0 {
 		sendBody(e, file, length)

@@ -74,6 +74,7 @@ func NewServer(options Options) (*Server, error) {
 func (s *Server) Close() error {
 	close(s.closed)
 	s.activity.Lock()
+	s.bucket.index.closeWatcher()
 	return s.lockFile.Close()
 }
 
@@ -110,6 +111,7 @@ func (s *Server) serveS3(writer http.ResponseWriter, request *http.Request) erro
 	if handle == nil {
 		return newError(http.StatusNotImplemented, "NotImplemented", "s3sim does not implement %s %q", request.Method, request.URL.RequestURI())
 	}
+	s.protocol.setDate(writer.Header())
 	decision := s.injector.DecideRequest(operation, name, time.Now(), s.random)
 	if decision.Latency > 0 && !s.waitUnlessClosed(decision.Latency) {
 		decision.Outcome = objstore.OutcomeDown
@@ -132,6 +134,9 @@ func (s *Server) serveS3(writer http.ResponseWriter, request *http.Request) erro
 	}
 	if err := s.protocol.checkRequest(request, operation, name); err != nil {
 		return err
+	}
+	if s.protocol.getFaults().IsDirectoryBucket {
+		decision.Expiration = "NotImplemented"
 	}
 	return handle(exchange{writer: writer, request: request, name: name, decision: decision})
 }

@@ -37,6 +37,11 @@ func (s *Status) checkBucket(problems *problemList) {
 			findings.FirstLostObject,
 			"`tierkv verify` and `tierkv snapshot verify` list them with their keys. Copy them from a backup or an object version, then run `tierkv gc run`.")
 	}
+	if s.announcedExpiration != "" {
+		problems.addFailure("objects_expiring",
+			"A lifecycle rule of the bucket will delete objects of the cluster, so eviction has stopped.", s.announcedExpiration,
+			"Remove the rule now, or limit it to noncurrent versions or other prefixes. Then run `tierkv verify`.")
+	}
 	var unrebuiltObject string
 	if nodes := s.selectNodes(func(node *NodeInfo) bool {
 		unrebuiltObject = cmp.Or(unrebuiltObject, node.Load.UnrebuiltObject)

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -54,6 +55,8 @@ type Status struct {
 	writableNodes map[keyspace.NodeID]bool
 	// hasUnreadableKeys is set if a leader that cannot use the bucket needs it for some keys.
 	hasUnreadableKeys bool
+	// announcedExpiration is that of any live node.
+	announcedExpiration string
 }
 
 // ListAllRanges returns the system range and the user ranges, and false if no replica of some range answered.
@@ -101,6 +104,7 @@ func GetStatus(r *router.Router, deadline time.Time) (*Status, error) {
 			info.LeaseFailure, info.NewestClusterVersion = description.LeaseFailure, max(description.NewestClusterVersion, description.ClusterVersion)
 			status.writableNodes[node.ID] = !description.Load.IsAtDiskLimit && !description.Load.HasErasedCheckpoints
 			status.hasUnreadableKeys = status.hasUnreadableKeys || description.HasUnreadableKeys
+			status.announcedExpiration = cmp.Or(status.announcedExpiration, description.AnnouncedExpiration)
 			status.Divergences = append(status.Divergences, description.Divergences...)
 		}
 		if node.State != system.NodeDecommissioned {

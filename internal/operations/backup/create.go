@@ -47,6 +47,7 @@ type creator struct {
 
 // Create adds a backup to options.Location. It includes every write that was acknowledged before the call.
 // If it had to leave out ranges, or is not one instant, it returns the report together with the error of Summary.CheckComplete.
+// Likewise it finishes a backup that a lifecycle rule will damage, and returns ErrExpiring.
 func Create(r *router.Router, options Options) (Report, error) {
 	c := &creator{job: job{Options: options, scheduler: r.GetScheduler()}, router: r, damages: map[manifest.ObjectID]error{}}
 	c.wasSuspected = map[manifest.ObjectID]bool{}
@@ -130,7 +131,7 @@ func (c *creator) finishBackup(ranges []Range) (Report, error) {
 	if err := writeContents(c.indexed, summary, ranges); err != nil {
 		return c.report, err
 	}
-	return c.report, cmp.Or(confirmBackup(c.indexed, content), summary.CheckComplete())
+	return c.report, cmp.Or(confirmBackup(c.indexed, content), summary.CheckComplete(), checkExpiration(c.Location))
 }
 
 func (c *creator) beginBackup() error {

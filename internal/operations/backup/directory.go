@@ -124,3 +124,6 @@ func (l DirectoryLocation) DeleteFiles(directory string, names []string) error {
 
 // CountFailedDeletions implements Location. A deletion in a directory has ended when DeleteFiles returns.
 func (DirectoryLocation) CountFailedDeletions() int64 { return 0 }
+
+// GetAnnouncedExpiration implements Location.
+func (DirectoryLocation) GetAnnouncedExpiration() error { return nil }

@@ -37,6 +37,9 @@ type Location interface {
 	DeleteFiles(directory string, names []string) error
 	// CountFailedDeletions counts the requests of DeleteFiles that have failed. Each may still take effect, after its retry.
 	CountFailedDeletions() int64
+	// GetAnnouncedExpiration returns an *objstore.ExpirationError if a lifecycle rule will delete a file that WriteFile
+	// or GetFileSizes has handled.
+	GetAnnouncedExpiration() error
 }
 
 // findFiles is GetFileSizes for files that probably exist. It repeats each miss, as objstore.ConfirmAbsence does.
@@ -89,6 +92,7 @@ func newBucketLocation(
 	scheduler sched.Scheduler, store objstore.Store, directory string, pace objstore.PaceFunc,
 ) *bucketLocation {
 	prefix := strings.TrimPrefix(strings.Trim(directory, "/")+"/", "/")
+	store = objstore.SetProbePrefix(store, prefix)
 	options := objstore.ClientOptions{Pacing: map[objstore.Priority]objstore.PaceFunc{locationPriority: pace}}
 	deletions := &deletionCounter{Store: store}
 	_, isSharded := store.(*objstore.Sharded)
@@ -160,6 +164,8 @@ func (l *bucketLocation) DeleteFiles(directory string, names []string) (lastErr 
 }
 
 func (l *bucketLocation) CountFailedDeletions() int64 { return l.deletions.failureCount.Load() }
+
+func (l *bucketLocation) GetAnnouncedExpiration() error { return l.client.GetAnnouncedExpiration() }
 
 // collectSizes returns the size of each object of a listing, by its name without prefix.
 func collectSizes(prefix string, listPage func(token string) (objectPage, error)) (map[string]int64, error) {

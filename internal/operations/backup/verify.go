@@ -8,7 +8,19 @@ import (
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 )
 
-// Verify reads all of a backup, or of the newest if id is empty. It returns an error that names the file for each damaged object.
+// ErrExpiring is wrapped by the error for a backup of which a lifecycle rule will delete a file.
+var ErrExpiring = errors.New("the backup will not last")
+
+// checkExpiration accepts no rule, however long its period: a new backup shares objects of any age with earlier ones.
+func checkExpiration(location Location) error {
+	if err := location.GetAnnouncedExpiration(); err != nil {
+		return fmt.Errorf("%w: %w; remove that rule, and delete old backups with `tierkv backup expire`", ErrExpiring, err)
+	}
+	return nil
+}
+
+// Verify reads all of a backup, or of the newest if id is empty. It returns an error that names the file for each
+// damaged object, and one that wraps ErrExpiring for a lifecycle rule.
 func Verify(scheduler sched.Scheduler, id string, options Options) (_ *Summary, damages []error, _ error) {
 	c, err := readContents(options.Location, id)
 	if err != nil {
@@ -26,6 +38,11 @@ func Verify(scheduler sched.Scheduler, id string, options Options) (_ *Summary, 
 			damages[index] = fmt.Errorf("%w: file %s has %d bytes, expected %d", ErrDamaged, getObjectName(c.ClusterID, o), size, o.size)
 		}
 	}
+	if err == nil {
+		// No other request has examined the files that describe the backup.
+		_, err = options.Location.GetFileSizes(summaryDirectory, []string{c.ID})
+	}
+	damages = append(damages, checkExpiration(options.Location))
 	return c.Summary, slices.DeleteFunc(damages, func(damage error) bool { return damage == nil }), err
 }
 

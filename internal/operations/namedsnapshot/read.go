@@ -168,7 +168,10 @@ func (s *readServer) serveCheck(request snapshotapi.RangeRequest) (report snapsh
 		defer s.checkPermits.Release(1)
 		s.Admission.AwaitAllowance(admission.Maintenance, admission.EstimateTransfers(1, references[i].Bytes))
 		errs[i] = tiering.CheckReference(s.Services, *references[i], requestTimeout)
-		if _, isDamage := errors.AsType[*tiering.DamageError](errs[i]); isDamage {
+		if errs[i] == nil {
+			errs[i] = tiering.CheckObject(s.Services, *references[i], requestTimeout)
+		}
+		if errors.As(errs[i], new(*tiering.DamageError)) || errors.As(errs[i], new(*objstore.ExpirationError)) {
 			return nil
 		}
 		return errs[i]
@@ -179,7 +182,7 @@ func (s *readServer) serveCheck(request snapshotapi.RangeRequest) (report snapsh
 	report.TableCount, report.Bytes = len(references), content.Manifest.GetBytes()
 	for _, damage := range append(errs, err) {
 		if damage != nil {
-			report.Problems = append(report.Problems, damage.Error())
+			report.Problems = append(report.Problems, keyspace.FormatText(damage.Error()))
 		}
 	}
 	if len(report.Problems) > 0 {

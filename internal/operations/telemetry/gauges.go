@@ -19,10 +19,12 @@ type nodeMeasurement struct {
 	leaderlessCount, underReplicatedCount int
 	hotBytes, coldBytes                   int64
 	isObjectStoreFailing                  bool
+	hasAnnouncedExpiration                bool
 }
 
 func measureNode(services *nodeapi.Services) *nodeMeasurement {
 	measurement := &nodeMeasurement{NodeLoad: services.Host.GetNodeLoad(), isObjectStoreFailing: services.Objects.GetRecentFailure() != nil}
+	measurement.hasAnnouncedExpiration = services.Objects.GetAnnouncedExpiration() != nil
 	replicaCount := services.Host.GetSystemState().Settings.Replicas
 	replicas := services.Host.ListNonFollowers()
 	defer nodeapi.StatusPool.ClearAndRecycle(replicas)
@@ -83,5 +85,7 @@ func registerGauges(services *nodeapi.Services, latest *atomic.Pointer[nodeMeasu
 	addFlag("tierkv_disk_at_limit", "1 while this node refuses writes for lack of disk space.", func(m *nodeMeasurement) bool { return m.IsAtDiskLimit })
 	addFlag("tierkv_disk_stalled", "1 while a sync of the WAL is overdue.", func(m *nodeMeasurement) bool { return m.IsDiskStalled })
 	addFlag("tierkv_disk_unconfirmed", "1 from a start until there is evidence that the disk is current.", func(m *nodeMeasurement) bool { return m.IsUnconfirmed })
+	addFlag("tierkv_object_expiration_announced", "1 while this node knows that a lifecycle rule will delete needed objects.",
+		func(m *nodeMeasurement) bool { return m.hasAnnouncedExpiration })
 	addFlag("tierkv_object_store_failing", "1 while this node's requests of one kind to the bucket keep failing.", func(m *nodeMeasurement) bool { return m.isObjectStoreFailing })
 }

@@ -34,6 +34,8 @@ const (
 	ProblemHotData ProblemKind = "hot_data"
 	// ProblemObject means that a referenced object is missing, truncated or corrupt.
 	ProblemObject ProblemKind = "object"
+	// ProblemExpiration means that a lifecycle rule will delete a referenced object. A Report names only one.
+	ProblemExpiration ProblemKind = "expiration"
 	// ProblemLog means that a node's WAL or checkpoints are damaged. It has no range.
 	ProblemLog ProblemKind = "log"
 	// ProblemUnchecked means that a replica did not answer.
@@ -61,7 +63,7 @@ func (p Problem) String() string {
 		return fmt.Sprintf("node %d: %s", p.NodeID, p.Detail)
 	}
 	text := fmt.Sprintf("range %d, keys %s: ", p.RangeID, p.Span)
-	if p.Object != "" {
+	if p.Object != "" && p.Kind != ProblemExpiration {
 		text += fmt.Sprintf("object %s is damaged: ", p.Object)
 	}
 	if text += p.Detail; p.IsRepaired {
@@ -125,5 +127,13 @@ func CheckSpanWithOptions(r *router.Router, span keyspace.Span, request Options,
 		}
 	}
 	slices.SortStableFunc(report.Problems, func(a, b Problem) int { return cmp.Compare(a.Span.Start, b.Span.Start) })
+	report.Problems = dropRepeatedExpirations(report.Problems)
 	return report, err
+}
+
+// dropRepeatedExpirations keeps the first, since one rule usually affects every object.
+func dropRepeatedExpirations(problems []Problem) []Problem {
+	isExpiration := func(p Problem) bool { return p.Kind == ProblemExpiration }
+	keptCount := slices.IndexFunc(problems, isExpiration) + 1
+	return append(problems[:keptCount], slices.DeleteFunc(problems[keptCount:], isExpiration)...)
 }

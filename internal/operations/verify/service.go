@@ -188,7 +188,7 @@ func (s *service) serveCheckRange(target nodeapi.RangeTarget, options Options) (
 		problems[index], err = s.checkReference(state, *references[index], options)
 		return err
 	})
-	report.Problems = append(report.Problems, slices.Concat(problems...)...)
+	report.Problems = append(report.Problems, dropRepeatedExpirations(slices.Concat(problems...))...)
 	for i := range report.Problems {
 		report.Problems[i].RangeID = state.Descriptor.ID
 	}
@@ -236,23 +236,16 @@ func (s *service) compareReplicas(rangeID keyspace.RangeID) (state *rangestate.S
 	return result.State, problems, nil
 }
 
-// checkLastByte finds an object that is truncated after the table. The collector and backups treat it as damaged.
-func (s *service) checkLastByte(reference manifest.Reference) error {
-	stored := reference.Table
-	name := s.GetObjectName(stored.Object)
-	_, err := s.Objects.Get(objstore.PriorityCollection, name, stored.ObjectSize-1, 1, s.Scheduler.Now().Add(objectTimeout))
-	if objstore.IsDamage(err) {
-		return &tiering.DamageError{Reference: reference, ObjectName: name, Cause: err}
-	}
-	return err
-}
-
 // checkReference returns an error if the bucket is unavailable or the range must be checked again.
 func (s *service) checkReference(state *rangestate.State, reference manifest.Reference, options Options) (problems []Problem, err error) {
 	s.Admission.AwaitAllowance(admission.Maintenance, admission.EstimateTransfers(1, reference.Bytes))
 	checkErr := tiering.CheckReference(s.Services, reference, objectTimeout)
 	if checkErr == nil {
-		checkErr = s.checkLastByte(reference)
+		checkErr = tiering.CheckObject(s.Services, reference, objectTimeout)
+	}
+	if expiration, isExpiring := errors.AsType[*objstore.ExpirationError](checkErr); isExpiring {
+		detail := keyspace.FormatText(expiration.Error()) + "; remove that rule"
+		return []Problem{{Kind: ProblemExpiration, Span: reference.Span, Object: expiration.Name, Detail: detail}}, nil
 	}
 	if checkErr == nil {
 		return nil, nil

@@ -60,6 +60,8 @@ type Client struct {
 	activity  activity
 	label     labelState
 	deletes   deletePacer
+	// expiration is the result of GetAnnouncedExpiration.
+	expiration atomic.Pointer[ExpirationError]
 	// putDoublingCount is how often the transfer time of puts has been doubled for a slow link.
 	putDoublingCount atomic.Int32
 	// pacedStores is store with the pacing of each priority.
@@ -245,6 +247,7 @@ func (c *call) getAttributes(name string) (attributes Attributes, err error) {
 		attributes, err = c.client.store.GetAttributes(name, deadline)
 		return err
 	})
+	c.client.recordExpiration(name, attributes, err)
 	return attributes, err
 }
 

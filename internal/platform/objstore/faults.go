@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net/http"
 	"strings"
 	"sync"
 	"time"
@@ -33,6 +34,8 @@ type Faults struct {
 	CorruptedNamePart string `json:"corrupted_name_part,omitempty"`
 	// OmitsChecksums leaves the CRC-32C out of an object's attributes, as some servers do.
 	OmitsChecksums bool `json:"omits_checksums,omitempty"`
+	// ExpiringNamePart, if set, announces an expiration for each object whose name contains it. Nothing is deleted.
+	ExpiringNamePart string `json:"expiring_name_part,omitempty"`
 	ProtocolFaults
 }
 
@@ -52,6 +55,13 @@ type ProtocolFaults struct {
 	IsKMSKeyDisabled bool `json:"kms_key_disabled,omitempty"`
 	// IsDirectoryBucket refuses to list a prefix that does not end in a slash.
 	IsDirectoryBucket bool `json:"directory_bucket,omitempty"`
+	// IgnoresIfMatch and IgnoresIfNoneMatch store a put whatever that header says.
+	IgnoresIfMatch     bool `json:"ignores_if_match,omitempty"`
+	IgnoresIfNoneMatch bool `json:"ignores_if_none_match,omitempty"`
+	// ConflictRate is the share of conditional puts that get 409 ConditionalRequestConflict, and have no effect.
+	ConflictRate float64 `json:"conflict_rate,omitempty"`
+	// ClockSkew is added to the server's clock. A request that was signed over 15 minutes from that time is refused.
+	ClockSkew time.Duration `json:"clock_skew_ns,omitempty"`
 }
 
 // Validate returns an error that names the first value out of range.
@@ -65,6 +75,8 @@ func (f Faults) Validate() error {
 		return fmt.Errorf("error rate %v is not between 0 and 1", f.ErrorRate)
 	case !(f.PartialWriteRate >= 0 && f.PartialWriteRate <= 1):
 		return fmt.Errorf("partial write rate %v is not between 0 and 1", f.PartialWriteRate)
+	case !(f.ConflictRate >= 0 && f.ConflictRate <= 1):
+		return fmt.Errorf("conflict rate %v is not between 0 and 1", f.ConflictRate)
 	case f.Throttle < 0:
 		return fmt.Errorf("throttle %d is negative", f.Throttle)
 	}
@@ -98,6 +110,8 @@ type Decision struct {
 	Outcome Outcome
 	// OmitsChecksum is Faults.OmitsChecksums.
 	OmitsChecksum bool
+	// Expiration is the object's x-amz-expiration header, if it has one.
+	Expiration string
 	// fraction, in [0, 1), selects the damaged offset or the write delay.
 	fraction float64
 }
@@ -145,7 +159,7 @@ func (f *FaultInjector) GetRequestCounts() Stats {
 	return Stats{Put: counts[OperationPut], Get: counts[OperationGet], Head: counts[OperationHead], List: counts[OperationList], Delete: counts[OperationDelete]}
 }
 
-// DecideRequest counts a request that arrived at now and returns its treatment. name is the object of a get.
+// DecideRequest counts a request that arrived at now and returns its treatment. name is its object, if it has one.
 func (f *FaultInjector) DecideRequest(operation Operation, name string, now time.Time, random *rand.Rand) Decision {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -154,6 +168,10 @@ func (f *FaultInjector) DecideRequest(operation Operation, name string, now time
 	if f.faults.LatencyP99 > f.faults.LatencyP50 {
 		sigma := math.Log(float64(f.faults.LatencyP99)/float64(f.faults.LatencyP50)) / normalP99
 		decision.Latency = time.Duration(float64(f.faults.LatencyP50) * math.Exp(sigma*random.NormFloat64()))
+	}
+	if part := f.faults.ExpiringNamePart; part != "" && strings.Contains(name, part) {
+		expiryDate := now.UTC().Truncate(24*time.Hour).AddDate(0, 0, 2).Format(http.TimeFormat)
+		decision.Expiration = fmt.Sprintf(`expiry-date=%q, rule-id="injected"`, expiryDate)
 	}
 	isPartial := random.Float64() < f.faults.PartialWriteRate
 	switch {

@@ -203,6 +203,7 @@ func (m *Memory) GetAttributes(name string, deadline time.Time) (Attributes, err
 		return Attributes{}, err
 	}
 	attributes := Attributes{Size: int64(len(object.data)), Version: object.version, ServerTime: m.clock.Now().Truncate(time.Second)}
+	attributes.Expiration = decision.Expiration
 	if !decision.OmitsChecksum {
 		attributes.Checksum, attributes.HasChecksum = codec.ComputeChecksum(object.data), true
 	}

@@ -83,6 +83,9 @@ func (c *Client) PutUnconfirmed(priority Priority, name string, data []byte, dea
 		}
 		return err
 	})
+	if err == nil && len(pendingVersions) > 0 {
+		err = call.confirmConditions(name)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("put object %q: %w", name, err)
 	}

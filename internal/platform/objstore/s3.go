@@ -148,6 +148,8 @@ type S3 struct {
 	pace      PaceFunc // may be nil
 
 	recordVersions *recordVersions
+	conditions     *conditionState
+	lifecycle      *lifecycleCache
 	// hasMD5Versions is set if the ETag of the last small put was the MD5 digest of its body.
 	hasMD5Versions *atomic.Bool
 	// isDirectoryBucket is set once the server has listed a directory after it refused a prefix within it.
@@ -192,7 +194,8 @@ func NewS3(config S3Config) (*S3, error) {
 	return &S3{
 		config: config, client: s3.New(options), transport: transport,
 		signed: new(signedRequests), hasMD5Versions: new(atomic.Bool), recordVersions: new(recordVersions),
-		isDirectoryBucket: new(atomic.Bool),
+		isDirectoryBucket: new(atomic.Bool), lifecycle: new(lifecycleCache),
+		conditions: &conditionState{probeName: ConditionProbeName},
 	}, nil
 }
 
@@ -205,14 +208,21 @@ func excludeEncodingFromSignature(stack *middleware.Stack) error {
 	return stack.Finalize.Add(setEncoding, middleware.After)
 }
 
-// CheckBucket makes one list request. An error that wraps ErrMisconfigured names the wrong setting;
+// CheckBucket makes one list request, and tests conditional puts. An error that wraps ErrMisconfigured names the wrong setting;
 // any other error means that the store is unavailable, which must not keep a node from starting.
 func (s *S3) CheckBucket(deadline time.Time) error {
 	ctx, cancel := newRequestContext(deadline)
 	defer cancel()
 	// HeadBucket would do, but a HEAD response has no body to carry the error code.
 	_, err := s.client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &s.config.Bucket, MaxKeys: aws.Int32(1)})
-	return s.classifyError(err)
+	if err != nil {
+		return s.classifyError(err)
+	}
+	// A node whose puts fail for another reason can still read, and its first conditional put repeats the check.
+	if err := s.admitConditionalPut(deadline); errors.Is(err, ErrConditionsIgnored) {
+		return err
+	}
+	return nil
 }
 
 // Put implements Store.
@@ -226,6 +236,13 @@ func (s *S3) PutIfVersion(name string, data []byte, expected Version, deadline t
 }
 
 func (s *S3) putBodyIfVersion(name string, body putBody, expected Version, deadline time.Time) error {
+	if err := s.admitConditionalPut(deadline); err != nil {
+		return err
+	}
+	return s.sendConditionalPut(name, body, expected, deadline)
+}
+
+func (s *S3) sendConditionalPut(name string, body putBody, expected Version, deadline time.Time) error {
 	// Amazon S3 takes an ETag with or without its quotes, and Ceph only without.
 	input := &s3.PutObjectInput{Key: &name, IfMatch: aws.String(strings.Trim(string(expected), `"`))}
 	if expected == VersionAbsent {
@@ -245,7 +262,7 @@ func (s *S3) putObject(input *s3.PutObjectInput, content putBody, deadline time.
 	body := &revocableReader{reader: bytes.NewReader(data)}
 	defer body.revokeAccess()
 	input.Bucket, input.StorageClass = &s.config.Bucket, types.StorageClass(s.config.StorageClass)
-	if recordPattern.MatchString(*input.Key) {
+	if recordPattern.MatchString(*input.Key) || *input.Key == s.conditions.probeName {
 		input.StorageClass = ""
 	}
 	if s.config.KMSKey != "" {
@@ -337,6 +354,7 @@ func (s *S3) GetAttributes(name string, deadline time.Time) (Attributes, error) 
 		!strings.Contains(string(attributes.Version), "-")
 	attributes.ServerTime, _ = awsmiddleware.GetServerTime(output.ResultMetadata)
 	attributes.IsVersioned = cmp.Or(aws.ToString(output.VersionId), "null") != "null"
+	attributes.Expiration = s.getExpiration(ctx, name, aws.ToString(output.Expiration), attributes.IsVersioned)
 	if checksum, err := base64.StdEncoding.DecodeString(aws.ToString(output.ChecksumCRC32C)); err == nil && len(checksum) == 4 {
 		attributes.Checksum, attributes.HasChecksum = binary.BigEndian.Uint32(checksum), true
 	}

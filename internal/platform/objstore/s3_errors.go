@@ -60,7 +60,8 @@ func (s *S3) classifyError(err error) error {
 		return ErrNotFound
 	case status == http.StatusRequestedRangeNotSatisfiable:
 		class = ErrTruncated
-	case status == http.StatusPreconditionFailed || code == "ConditionalRequestConflict":
+	case status == http.StatusPreconditionFailed:
+		// The 409 of a put that met a concurrent request says nothing about the object, so it is retried like a 500.
 		class = ErrConflict
 	case isThrottlingStatus(status) || code == "SlowDown" || strings.HasSuffix(code, "ThrottlingException"):
 		class = ErrThrottled

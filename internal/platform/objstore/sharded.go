@@ -60,7 +60,13 @@ func (s *Sharded) runOnShards(run func(index int, shard Store) error) error {
 // because objects would then be looked for in the wrong shards.
 func (s *Sharded) CheckBucket(deadline time.Time) error {
 	return s.runOnShards(func(index int, shard Store) error {
-		return checkShardLabel(shard, fmt.Sprintf("%d of %d", index+1, len(s.shards)), deadline)
+		if err := checkShardLabel(shard, fmt.Sprintf("%d of %d", index+1, len(s.shards)), deadline); err != nil {
+			return err
+		}
+		if bucket, isBucket := shard.(Bucket); isBucket {
+			return bucket.CheckBucket(deadline)
+		}
+		return nil
 	})
 }
 

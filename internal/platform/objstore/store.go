@@ -51,6 +51,8 @@ type Attributes struct {
 	HasMD5Version bool
 	// IsVersioned means that the bucket had versioning when the object was written, so a deletion keeps its bytes.
 	IsVersioned bool
+	// Expiration, unless it is empty, is the server's announcement that a lifecycle rule will delete the object.
+	Expiration string
 	// ServerTime is the server's clock at the response, rounded down to a second, or zero if it sent none.
 	ServerTime time.Time
 }

@@ -72,6 +72,8 @@ type Report struct {
 	FirstLostObject string `cbor:"10,keyasint" json:"first_lost_object,omitempty"`
 	// IsVersioned means that the bucket keeps deleted objects as old versions.
 	IsVersioned bool `cbor:"11,keyasint" json:"versioned"`
+	// Expiration, unless it is empty, says that a lifecycle rule will delete objects of the cluster.
+	Expiration string `cbor:"210,keyasint,omitempty" json:"expiration,omitempty"`
 	// RetainedObjects are unreferenced, but a recovery point names them or a range that did not answer may need them.
 	RetainedObjects int   `cbor:"12,keyasint" json:"retained_objects"`
 	RetainedBytes   int64 `cbor:"13,keyasint" json:"retained_bytes"`

@@ -112,6 +112,7 @@ func Start(services *nodeapi.Services, replicas Replicas, renewOwnership func(de
 	nodeapi.RegisterNodeMethod(c.Methods, listDeletions, c.serveListDeletions)
 	nodeapi.RegisterNodeMethod(c.Methods, readReplicaContent, c.serveReadReplicaContent)
 	c.Scheduler.Go(newCycleRunner(c).runCycles)
+	c.Scheduler.Go(c.watchExpiration)
 }
 
 // getSystemState prefers the local replica of the system range, which learns of a pause before the node's cached copy does.
@@ -264,6 +265,8 @@ type findings struct {
 	sparse       []sparseObject
 	// newest is the referenced object with the highest epoch, if any.
 	newest manifest.ObjectID
+	// extremes are referenced.
+	extremes sizeExtremes
 	// shared lists the fenced objects that may have an unreferenced part.
 	shared []manifest.ObjectID
 	// allUses is nil unless a listing follows the walk.

@@ -69,7 +69,14 @@ const (
 func NewEvictionGuard(services *nodeapi.Services) nodeapi.EvictionGuard {
 	guard := &evictionGuard{Services: services, checks: map[manifest.ObjectID]*presenceCheck{}}
 	guard.contents, guard.damageTimes = newContentChecker(services), map[manifest.ObjectID]time.Time{}
-	return guard.judgeEvictions
+	return func(cause nodeapi.EvictionCause, evictions []nodeapi.Eviction) []nodeapi.EvictionVerdict {
+		// The checks of the objects' presence can reveal an expiration, so this follows them.
+		verdicts := guard.judgeEvictions(cause, evictions)
+		if services.Objects.GetAnnouncedExpiration() != nil {
+			return slices.Repeat([]nodeapi.EvictionVerdict{nodeapi.EvictionBlocked}, len(evictions))
+		}
+		return verdicts
+	}
 }
 
 func (g *evictionGuard) judgeEvictions(cause nodeapi.EvictionCause, evictions []nodeapi.Eviction) []nodeapi.EvictionVerdict {

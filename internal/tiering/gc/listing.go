@@ -25,6 +25,9 @@ func (c *collector) inspectBucket(state *system.State, found *findings) error {
 		return fmt.Errorf("the repair of missing objects did not finish: %w", err)
 	}
 	found.report.IsVersioned = c.detectVersioning(found.newest)
+	if err := c.findExpiration(found.extremes); err != nil {
+		found.report.Expiration = err.Error()
+	}
 	return errors.Join(c.publishFindings(found.report), c.findOverflowGarbage(state, found))
 }
 
@@ -100,6 +103,9 @@ func (f *findings) classifyObject(object listedObject, uses useList) {
 	}
 	if len(uses) > 0 && id.Compare(f.newest) > 0 {
 		f.newest = id
+	}
+	if len(uses) > 0 {
+		f.extremes.addObject(object.size, func() string { return object.getInfo().Name })
 	}
 	f.report.KeptObjects++
 	f.report.KeptBytes += object.size
