@@ -83,9 +83,6 @@ func (c *Client) describeZones(ctx context.Context, span keyspace.Span) ([]zonep
 func (c *Client) setLeaderZones(ctx context.Context, span keyspace.Span, ranges []zoneplan.Range, getZone func(index int) string) error {
 	return sched.RunParallel(c.router.GetScheduler(), len(ranges), zoneCallConcurrency, func(index int) error {
 		request := zoneplan.Request{Span: span, Zone: getZone(index), NextVersion: ranges[index].NextVersion}
-		if ranges[index].LeaderZone == request.Zone && request.NextVersion == 0 {
-			return nil
-		}
 		for rest := ranges[index].Span.Intersect(span); ; {
 			response := c.executeRequest(ctx, kv.Request{
 				Kind: kv.KindRangeMethod, Key: []byte(rest.Start), Method: zoneplan.SetMethod.Name, Value: codec.Marshal(request),

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 
@@ -195,14 +194,9 @@ func changeUser(current invocation, change access.Change) error {
 // storeRevocation only warns of a failure, since a revocation must succeed in an outage of the bucket.
 func storeRevocation(current invocation) {
 	deadline := current.router.GetScheduler().Now().Add(access.DistributionTimeout)
-	advice := "The cluster stores it as soon as it can"
-	err := recovery.StoreUsers(current.router, deadline)
-	if fencing.IsUnknownMethod(err) {
-		advice, err = "`tierkv gc run` stores it", errors.New("the system leader runs release 0.4")
-	}
-	if err != nil {
-		fmt.Fprintf(current.errorOutput, "Warning: the change is in effect, but not yet in the bucket (%v). %s; "+
-			"a recovery before that would undo it.\n", err, advice)
+	if err := recovery.StoreUsers(current.router, deadline); err != nil {
+		fmt.Fprintf(current.errorOutput, "Warning: the change is in effect, but not yet in the bucket (%v). "+
+			"The cluster stores it as soon as it can; a recovery before that would undo it.\n", err)
 	}
 }
 

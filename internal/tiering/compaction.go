@@ -11,7 +11,6 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/platform/admission"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
@@ -93,7 +92,7 @@ func (c *compactor) findDueCompactions(leaders []nodeapi.ReplicaStatus) (tasks [
 	yielder := c.Scheduler.NewYielder()
 	systemState := c.Host.GetSystemState()
 	isSwept, segments := c.advanceSweeps(leaders), systemState.Retention.Rules.ListSegments()
-	mayDemote := c.ActiveVersion.Supports(version.Cluster5) && !systemState.Retention.IsPaused
+	mayDemote := !systemState.Retention.IsPaused
 	isMostlyHidden := c.hiddenBytes.findMostlyHidden(c.service, leaders)
 	for i := range leaders {
 		yielder.YieldIfDue()

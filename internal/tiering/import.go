@@ -43,7 +43,7 @@ func (i *importer) describeRange(state *rangestate.State, span keyspace.Span) im
 	segments := i.Host.GetSystemState().Retention.Rules.ListSegments().SelectOverlapping(span.Intersect(state.Descriptor.Span))
 	hasLimit := func(segment expiry.Segment) bool { return segment.Duration != expiry.Forever }
 	status := importapi.RangeStatus{
-		Span: state.Descriptor.Span, HasRetention: slices.ContainsFunc(segments, hasLimit), EndedID: state.Import.EndedID, StoresRecords: i.storesRecords(),
+		Span: state.Descriptor.Span, HasRetention: slices.ContainsFunc(segments, hasLimit), EndedID: state.Import.EndedID, StoresRecords: true,
 	}
 	if forgotten := state.ListForgottenSpans(span); len(forgotten) > 0 {
 		status.ForgottenSpan = &forgotten[0]
@@ -74,18 +74,9 @@ func (i *importer) serveBeginRange(target nodeapi.RangeTarget, request importapi
 		return status, err
 	}
 	begin := &rangestate.BeginImport{ID: request.ID, Prefix: request.Prefix, AllowsDeletedKeys: request.AllowsDeletedKeys}
-	if status.StoresRecords {
-		begin.Fence, begin.AllowsDeletedKeys = new(state.GetImportFence()), request.AllowsDeletedKeys && request.HasRecord
-		if err := i.checkBeginRecord(request, status.ForgottenSpan != nil); err != nil {
-			return status, err
-		}
-	} else if request.HasRecord {
-		return status, kv.NewError(kv.StatusRetry, "node %d has not learned that the upgrade is finalized", i.NodeID)
-	}
-	maxHoldBytes := rangestate.MaxImportHoldBytes
-	if !request.HasRecord {
-		// Nothing else limits these imports, which must leave room for the others.
-		maxHoldBytes /= 8
+	begin.Fence = new(state.GetImportFence())
+	if err := i.checkBeginRecord(request); err != nil {
+		return status, err
 	}
 	if unheld, err := state.PlanImport(begin); err != nil {
 		return status, kv.NewError(kv.StatusInvalid, "%v", err)
@@ -93,7 +84,7 @@ func (i *importer) serveBeginRange(target nodeapi.RangeTarget, request importapi
 		return status, nil
 	} else if status.ForgottenSpan != nil && !begin.AllowsDeletedKeys {
 		return status, importapi.NewDeletedKeysError(*status.ForgottenSpan)
-	} else if err := cmp.Or(checkHoldBytes(state, maxHoldBytes), i.begins.checkBegin(state.Descriptor.ID)); err != nil {
+	} else if err := cmp.Or(checkHoldBytes(state, rangestate.MaxImportHoldBytes), i.begins.checkBegin(state.Descriptor.ID)); err != nil {
 		return status, err
 	}
 	return i.commitAndDescribe(target, &rangestate.Command{BeginImport: begin}, request.Span)
@@ -128,12 +119,10 @@ func (i *importer) serveEndRange(target nodeapi.RangeTarget, request importapi.S
 	if request.ID == 0 || slices.ContainsFunc(target.State.Import.Holds, isOutside) {
 		return importapi.RangeStatus{}, kv.NewError(kv.StatusInvalid, "import %d is not inside span %.200s", request.ID, request.Span)
 	}
-	end := &rangestate.EndImport{ID: request.ID, IsCounted: i.storesRecords()}
-	if end.IsCounted {
-		if err := i.checkEndRecord(request); err != nil {
-			return importapi.RangeStatus{}, err
-		}
+	if err := i.checkEndRecord(request); err != nil {
+		return importapi.RangeStatus{}, err
 	}
+	end := &rangestate.EndImport{ID: request.ID, IsCounted: true}
 	return i.commitAndDescribe(target, &rangestate.Command{EndImport: end}, request.Span)
 }
 
@@ -169,7 +158,7 @@ func (i *importer) serveLoadRows(target nodeapi.RangeTarget, request importapi.L
 	}
 	commit := &rangestate.CommitImport{
 		ID: request.ID, InputID: request.InputID, Epoch: state.Descriptor.Epoch, Span: span, Run: run,
-		BeginCount: state.Import.BeginCount, RecordsGeneration: i.storesRecords(),
+		BeginCount: state.Import.BeginCount, RecordsGeneration: true,
 	}
 	// The tables depend only on the holds, which splits and merges preserve.
 	if replica, isFound := i.Host.GetReplica(state.Descriptor.ID); isFound {

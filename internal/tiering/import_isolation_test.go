@@ -126,9 +126,8 @@ func TestOpenImportsAreLimited(t *testing.T) {
 				t.Fatalf("after %d imports in cluster version %d, the error is %v, expected a refusal", openCount, clusterVersion, err)
 			}
 			f.requireStates(slices.Repeat([]string{"open"}, openCount)...)
-			if f.options.Prefix = "b/"; clusterVersion == version.Cluster {
-				f.beginImport()
-			}
+			f.options.Prefix = "b/"
+			f.beginImport()
 		})
 	}
 }

@@ -312,7 +312,7 @@ func TestClientWithoutRecordsRevivesNoKey(t *testing.T) {
 		f.DeleteRange(keyspace.NewPrefixSpan("erased/"))
 		f.options.Prefix = "open/"
 		f.beginImport()
-		for prefix, expected := range map[keyspace.Key]kv.Status{"erased/": kv.StatusInvalid, "open/": kv.StatusInvalid, "new/": kv.StatusOK} {
+		for prefix, expected := range map[keyspace.Key]kv.Status{"erased/": kv.StatusInvalid, "open/": kv.StatusInvalid, "new/": kv.StatusInvalid} {
 			if actual := beginRange(prefix); actual != expected {
 				t.Errorf("its import of prefix %q has the status %v, expected %v", prefix, actual, expected)
 			}
@@ -399,4 +399,21 @@ func TestRunSpansFinalization(t *testing.T) {
 		f.RequireNoError(f.runImport())
 		f.requireImported(erased...)
 	})
+}
+
+func TestRunContinuesImportWithoutRecord(t *testing.T) {
+	for _, isInherited := range []bool{false, true} {
+		runImportTest(t, func(f *importFixture) {
+			f.SplitAt(keyspace.Key(f.keys[1000]))
+			f.BeginImportWithoutRecord(f.options.Prefix)
+			f.DeleteRange(f.getSpan(990, 1010))
+			if isInherited {
+				f.RequireNoError(upgrade.FinalizeUpgrade(f.Router, f.GetDeadline()))
+			}
+			f.requireStates("open")
+			f.options.AllowsDeletedKeys = true
+			f.RequireNoError(f.runImport())
+			f.requireImported(f.keys[990:1010]...)
+		})
+	}
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/importmeta"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
@@ -79,60 +78,37 @@ func checkPrefix(prefix keyspace.Key, span keyspace.Span) error {
 	return nil
 }
 
-func (i *importer) storesRecords() bool { return i.ActiveVersion.Supports(version.Cluster5) }
-
 // readActiveRecords asks the system range for the active imports that overlap span.
-func (i *importer) readActiveRecords(span keyspace.Span) ([]importmeta.Record, importmeta.Sequence, error) {
+func (i *importer) readActiveRecords(span keyspace.Span) ([]importmeta.Record, error) {
 	deadline := i.Scheduler.Now().Add(nodeapi.CommitTimeout)
 	list, err := router.CallRange(i.Router, importapi.ListRecords, keyspace.SystemKey, importapi.SpanRequest{Span: span}, deadline)
 	if err != nil {
-		return nil, 0, kv.NewError(kv.StatusRetry, "read the records of imports: %v", err)
+		return nil, kv.NewError(kv.StatusRetry, "read the records of imports: %v", err)
 	}
-	return slices.DeleteFunc(list.Records, func(record importmeta.Record) bool { return !record.IsActive() }), list.Sequence, nil
+	return slices.DeleteFunc(list.Records, func(record importmeta.Record) bool { return !record.IsActive() }), nil
 }
 
-// newNoRecordError refuses a client that neither reads nor stores records.
-func newNoRecordError(subject string) error {
-	return kv.NewError(kv.StatusInvalid, "%s needs a client of release 0.5 or later, and a command that began after the upgrade was finalized", subject)
-}
-
-// checkBeginRecord fails unless the records allow request to take a hold. It must follow the read of the command's fence.
-func (i *importer) checkBeginRecord(request importapi.BeginRequest, hasForgottenSpan bool) error {
-	records, _, err := i.readActiveRecords(request.Span)
+// checkBeginRecord fails unless the import's record allows request to take a hold. It must follow the read of the
+// command's fence.
+func (i *importer) checkBeginRecord(request importapi.BeginRequest) error {
+	if !request.HasRecord {
+		return kv.NewError(kv.StatusInvalid, "an import needs a client of release 0.5 or later")
+	}
+	records, err := i.readActiveRecords(request.Span)
 	isBeginning := func(record importmeta.Record) bool {
 		return record.ID == request.ID && record.Prefix == request.Prefix && record.Phase == importmeta.PhaseBeginning
 	}
-	isInherited := func(record importmeta.Record) bool { return record.ID == request.ID && record.IsInherited }
-	switch {
-	case err != nil:
-		return err
-	case request.HasRecord && !slices.ContainsFunc(records, isBeginning):
+	if err == nil && !slices.ContainsFunc(records, isBeginning) {
 		return kv.NewError(kv.StatusConditionFailed, "import %d is no longer beginning", request.ID)
-	case !request.HasRecord && len(records) > 0 && !slices.ContainsFunc(records, isInherited):
-		return newNoRecordError("an import that overlaps an open one")
-	case !request.HasRecord && request.AllowsDeletedKeys && hasForgottenSpan:
-		// Only a record tells a new import from the repeat of one that has ended or failed.
-		return newNoRecordError("an import that may revive deleted keys")
 	}
-	return nil
+	return err
 }
 
-// checkEndRecord fails if the import has a record that has not ended. It ends an inherited one, for a client of release 0.4.
+// checkEndRecord fails if the import has a record that has not ended.
 func (i *importer) checkEndRecord(request importapi.SpanRequest) error {
-	records, sequence, err := i.readActiveRecords(request.Span)
-	index := slices.IndexFunc(records, func(record importmeta.Record) bool { return record.ID == request.ID })
-	if index < 0 {
-		return err
+	records, err := i.readActiveRecords(request.Span)
+	if slices.ContainsFunc(records, func(record importmeta.Record) bool { return record.ID == request.ID }) {
+		return kv.NewError(kv.StatusInvalid, "import %d is open, and only a client of release 0.5 or later can end it", request.ID)
 	}
-	record := records[index]
-	if !record.IsInherited || request.Span != importapi.GetSpan(record.Prefix) {
-		return newNoRecordError("the end of this import")
-	}
-	// That client sends the same request for a run and for an abort, so the input is unknown.
-	record.Phase, record.InputID = importmeta.PhaseFinished, 0
-	change := importapi.ChangeRequest{Span: request.Span, Change: importmeta.Change{ReadSequence: sequence, Record: record}}
-	if _, err := router.CallRange(i.Router, importapi.ChangeRecord, keyspace.SystemKey, change, i.Scheduler.Now().Add(nodeapi.CommitTimeout)); err != nil {
-		return kv.NewError(kv.StatusRetry, "end the record of the import: %v", err)
-	}
-	return nil
+	return err
 }

@@ -33,7 +33,7 @@ type rebuildRequest struct {
 	Reference manifest.Reference `cbor:"2,keyasint"`
 	// UnverifiedHash, if set, allows unverified hot tables for which hashUnverifiedCopy returns it.
 	UnverifiedHash uint64 `cbor:"3,keyasint,omitempty"`
-	// Snapshot, if set, holds Reference. It requires cluster version 5.
+	// Snapshot, if set, holds Reference.
 	Snapshot *snapshotPart `cbor:"4,keyasint,omitempty"`
 	// LeaderState, if set, selects the tables of a removed replica, which has no state of its own.
 	LeaderState *rangestate.State `cbor:"5,keyasint,omitempty"`

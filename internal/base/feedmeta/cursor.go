@@ -31,11 +31,8 @@ type Cursor struct {
 	CompleteUntil int64 `cbor:"4,keyasint,omitempty"`
 }
 
-// Encode returns one line of ASCII with a checksum.
-func (c Cursor) Encode() []byte { return encodeCursorText(cursorPrefix, codec.Marshal(c)) }
-
-// EncodeCompactly is Encode, but compresses a cursor above maxPlainCursorSize, which release 0.4 cannot read.
-func (c Cursor) EncodeCompactly() []byte {
+// Encode returns one line of ASCII with a checksum. It compresses a cursor above maxPlainCursorSize.
+func (c Cursor) Encode() []byte {
 	data := codec.Marshal(c)
 	if base64.RawURLEncoding.EncodedLen(len(data)) <= maxPlainCursorSize || len(data) > maxDecompressedCursorSize {
 		return encodeCursorText(cursorPrefix, data)
@@ -48,7 +45,7 @@ func encodeCursorText(prefix string, data []byte) []byte {
 	return base64.RawURLEncoding.AppendEncode([]byte(prefix), data)
 }
 
-// DecodeCursor is the inverse of both encodings. It ignores a byte-order mark and surrounding white space, and fails with kv.StatusInvalid.
+// DecodeCursor is the inverse of Encode. It ignores a byte-order mark and surrounding white space, and fails with kv.StatusInvalid.
 func DecodeCursor(text []byte) (cursor Cursor, _ error) {
 	text, isCompressed := bytes.CutPrefix(bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\ufeff"))), []byte(compressedCursorPrefix))
 	text, isPlain := bytes.CutPrefix(text, []byte(cursorPrefix))

@@ -18,11 +18,11 @@ func TestLargeCursorHasEachBoundaryOnce(t *testing.T) {
 		end = append(end, make([]byte, 4000)...)
 		_, _ = random.Read(end[4:])
 		cursor.Positions = append(cursor.Positions, Position{Span: keyspace.Span{Start: start, End: keyspace.Key(end)}, Sequence: Sequence(index)})
-		if start = keyspace.Key(end); index == 100 && !bytes.Equal(cursor.EncodeCompactly(), cursor.Encode()) {
+		if start = keyspace.Key(end); index == 100 && !bytes.HasPrefix(cursor.Encode(), []byte(cursorPrefix)) {
 			t.Error("a small cursor is compressed, which the previous release cannot read")
 		}
 	}
-	text := cursor.EncodeCompactly()
+	text := cursor.Encode()
 	if decoded, err := DecodeCursor(text); err != nil || len(text) > 6<<20 || !reflect.DeepEqual(decoded, cursor) {
 		t.Errorf("the cursor has %d bytes and the error %v, expected at most 6 MiB that decode to the original", len(text), err)
 	}

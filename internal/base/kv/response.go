@@ -79,7 +79,7 @@ type Response struct {
 	// It may alias engine memory and must not be modified.
 	Value []byte
 	// ResumeKey is set if a scan has more to read: the next request's Key, or its End if the scan is reversed.
-	// In a get's NeedsBucketResponse, it identifies the object that the key needs. Release 0.4 leaves that empty.
+	// In a get's NeedsBucketResponse, it identifies the object that the key needs.
 	ResumeKey         []byte
 	DeduplicationTime DeduplicationTime
 	Route             *Route

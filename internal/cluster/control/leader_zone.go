@@ -5,7 +5,6 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
@@ -18,9 +17,7 @@ func (s *service) describeZones(target nodeapi.RangeTarget, request zoneplan.Req
 	}
 	described := zoneplan.Range{Span: target.State.Descriptor.Span, LeaderZone: target.State.LeaderZone, Leader: s.NodeID}
 	cluster := s.Host.GetSystemState()
-	if s.ActiveVersion.Supports(version.Cluster5) || request.NextVersion != 0 {
-		described.NextVersion = target.State.LeaderZoneVersion + 1
-	}
+	described.NextVersion = target.State.LeaderZoneVersion + 1
 	for _, member := range target.State.Descriptor.Replicas {
 		if member.Role != keyspace.RoleLearner {
 			node, _ := cluster.FindNode(member.NodeID)
@@ -33,8 +30,8 @@ func (s *service) describeZones(target nodeapi.RangeTarget, request zoneplan.Req
 // setLeaderZone also logs a zone that the range has already, which cancels the delayed attempts of earlier calls.
 func (s *service) setLeaderZone(target nodeapi.RangeTarget, request zoneplan.Request) (zoneplan.Range, error) {
 	described, err := s.describeZones(target, request)
-	isUnchanged := request.NextVersion == 0 && described.LeaderZone == request.Zone
-	if err != nil || isUnchanged || request.NextVersion != 0 && request.NextVersion != described.NextVersion {
+	isOutdated := request.NextVersion != 0 && request.NextVersion != described.NextVersion
+	if err != nil || isOutdated {
 		return described, err
 	}
 	isInZone := func(node system.Node) bool { return node.Zone == request.Zone }

@@ -59,7 +59,7 @@ type JoinRequest struct {
 	// PeerVersion and ClusterVersion let the cluster refuse a node whose Raft frames it would discard.
 	PeerVersion    int `cbor:"2,keyasint"`
 	ClusterVersion int `cbor:"3,keyasint"`
-	// NewestClusterVersion is version.Cluster, or zero from release 0.3.
+	// NewestClusterVersion is the sender's version.Cluster.
 	NewestClusterVersion int `cbor:"110,keyasint"`
 }
 
@@ -115,7 +115,7 @@ type NodeDescription struct {
 	// ObjectStoreFailure is the latest error while the node's requests to the bucket keep failing.
 	ObjectStoreFailure string `cbor:"5,keyasint,omitempty"`
 	ClusterVersion     int    `cbor:"10,keyasint"`
-	// NewestClusterVersion is version.Cluster, or zero from release 0.3.
+	// NewestClusterVersion is the sender's version.Cluster.
 	NewestClusterVersion int                  `cbor:"110,keyasint"`
 	Divergences          []nodeapi.Divergence `cbor:"11,keyasint,omitempty"`
 	// ReadinessBlockingReason is the error of Readiness.CheckNode or Readiness.CheckCluster, or names a pending comparison.
@@ -159,7 +159,7 @@ type reportRequest struct {
 	// IsStateAwaited exempts the response from maxStateRate.
 	IsStateAwaited bool `cbor:"9,keyasint,omitempty"`
 	ClusterVersion int  `cbor:"10,keyasint"`
-	// NewestClusterVersion is version.Cluster, or zero from release 0.3.
+	// NewestClusterVersion is the sender's version.Cluster.
 	NewestClusterVersion int `cbor:"110,keyasint"`
 	// ProcessID changes with each start of the node.
 	ProcessID uint64 `cbor:"11,keyasint"`

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
@@ -19,12 +18,10 @@ func (r *renewer) pinDisplacedObjects(stored *ownerRecord, state *system.State, 
 		return nil
 	}
 	command := system.Command{SetObjectsPinned: new(true)}
-	if state.GetClusterVersion() >= version.Cluster5 {
-		// This node's clock may be behind the original's.
-		command.PinnedTime = max(r.Scheduler.Now().UnixNano(), state.Retention.Timeline.Time, state.PinnedTime)
-		for _, snapshot := range state.Snapshots.Published {
-			command.PinnedTime = max(command.PinnedTime, snapshot.CreateTime)
-		}
+	// This node's clock may be behind the original's.
+	command.PinnedTime = max(r.Scheduler.Now().UnixNano(), state.Retention.Timeline.Time, state.PinnedTime)
+	for _, snapshot := range state.Snapshots.Published {
+		command.PinnedTime = max(command.PinnedTime, snapshot.CreateTime)
 	}
 	_, err := r.commitCommand(command)
 	return err

@@ -9,7 +9,6 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/history"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
@@ -151,8 +150,7 @@ func (c *client) writeKey(key string, o history.Operation, timeout time.Duration
 		request.Kind, request.Value = kv.KindPut, []byte(c.workload.values[o.Value])
 	}
 	o.IsWrite, o.Start = true, c.takeInstant()
-	// Before cluster version 5, a leader takes each such delete for a counted one.
-	o.IsCountedDelete = request.Kind == kv.KindDelete && o.Condition == kv.ConditionPresent && (o.Start.Order%2 == 0 || c.scenario.ClusterVersion < version.Cluster5)
+	o.IsCountedDelete = request.Kind == kv.KindDelete && o.Condition == kv.ConditionPresent && o.Start.Order%2 == 0
 	request.IsCountedDelete = o.IsCountedDelete
 	response := c.executeRequest("write", request, timeout)
 	o.Status, o.End = response.Status, c.takeInstant()

@@ -7,7 +7,6 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/history"
 	"github.com/curlew-grid/tierkv/internal/routing/importapi"
 )
@@ -43,8 +42,6 @@ func (c *client) runImport() {
 				c.recordOperation(key, history.Operation{Start: start, End: start, IsWrite: true, Value: value, Condition: kv.ConditionAbsent, Status: kv.StatusUnknown})
 			}
 		}
-		// Before cluster version 5, a delayed abort can release a range. It must not be held again, since beginOrder would be too early.
-		options.AllowsDeletedKeys = options.AllowsDeletedKeys && c.scenario.ClusterVersion >= version.Cluster5
 		options.ReplacesUnfinishedRun = true
 		err = newClient().RunImport(options, importapi.NewMemoryInput(random.Uint64()|1, rows, 1+random.IntN(20)))
 		c.coverage["run import: "+kv.GetStatus(err).String()]++

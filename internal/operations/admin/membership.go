@@ -11,7 +11,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
 
-// SurveyMembership is a node method that answers from a survey that began after the call arrived. Releases up to 0.4 lack it.
+// SurveyMembership is a node method that answers from a survey that began after the call arrived.
 // After a power loss every node needs such a survey, and one serves all that have asked meanwhile.
 var SurveyMembership = kv.Method[keyspace.NodeID, Membership]{Name: "node.survey_membership", IsReadOnly: true}
 

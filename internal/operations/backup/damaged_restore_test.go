@@ -74,7 +74,7 @@ func TestRestoreSpreadsObjectsOverRunningNodes(t *testing.T) {
 			t.Errorf("the restore called nodes %v, expected all 3", isCalled)
 		}
 	})
-	// Nodes of release 0.3 have only the range method.
+	// Every node refuses the node method, so the range method takes over.
 	nodetest.Run(t, nodetest.Options{NodeCount: 3, Seed: 2}, func(c *nodetest.Cluster) {
 		r := c.NewFilteredRouter(func(request *kv.Request) error {
 			if request.Method == "backup.write_object" && request.Kind == kv.KindNodeMethod {

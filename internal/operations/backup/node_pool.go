@@ -58,7 +58,7 @@ func (p *nodePool) removeNode(nodeID keyspace.NodeID) {
 	p.nodeIDs = slices.DeleteFunc(p.nodeIDs, func(id keyspace.NodeID) bool { return id == nodeID })
 }
 
-// callPoolNode calls an idempotent method on nodeID. If that node fails, as one of release 0.3 does, it leaves the pool,
+// callPoolNode calls an idempotent method on nodeID. If that node fails, it leaves the pool,
 // and the range of key gets the call.
 func callPoolNode[Request, Response any](
 	p *nodePool, method kv.Method[Request, Response], nodeID keyspace.NodeID, key keyspace.Key, request Request, deadline time.Time,

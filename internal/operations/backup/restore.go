@@ -213,7 +213,7 @@ func (s *restorer) restoreContent(options RestoreOptions) error {
 	if err == nil {
 		err = grouping.AdoptRules(s.router, s.KeyGroups, s.Deadline, s.checkCurrent)
 	}
-	if err == nil && s.state.GetClusterVersion() >= version.Cluster5 {
+	if err == nil {
 		err = importapi.Client{Router: s.router, Deadline: s.Deadline}.RestoreRecords(s.Imports)
 	}
 	if err != nil || !options.ShouldRestoreUsers {

@@ -15,7 +15,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/platform/admission"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
-	"github.com/curlew-grid/tierkv/internal/replication/fencing"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/rangefence"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
@@ -42,7 +41,7 @@ var (
 	loadManifest = kv.Method[loadRequest, keyspace.Span]{Name: "backup.load_manifest"}
 	// getRestore is routed by keyspace.SystemKey. Unlike control.GetSystemState, its cost does not grow with the cluster.
 	getRestore = kv.Method[kv.Empty, restoreStatus]{Name: "backup.get_restore", IsReadOnly: true}
-	// checkVersion is a node method. Nodes before cluster version 3 lack it.
+	// checkVersion is a node method.
 	checkVersion = kv.Method[nodeapi.CallerVersion, kv.Empty]{Name: "backup.check_version", IsReadOnly: true}
 	// listObjects is a node method that takes a continuation token.
 	listObjects = kv.Method[string, objectPage]{Name: "backup.list_objects", IsReadOnly: true}
@@ -132,9 +131,6 @@ func registerObjectMethod[Request, Response any](
 // checkClusterVersion fails unless this binary supports the nodes' cluster version.
 func checkClusterVersion(r *router.Router, deadline time.Time) error {
 	_, err := router.CallNode(r, checkVersion, 0, nodeapi.GetCallerVersion(), deadline)
-	if fencing.IsUnknownMethodDenial(err) {
-		err = kv.NewError(kv.StatusInvalid, "unknown method %q", checkVersion.Name)
-	}
 	if kv.GetStatus(err) == kv.StatusInvalid {
 		return fmt.Errorf("the nodes do not have this binary's cluster version %d or %d; use theirs: %w", version.PreviousCluster, version.Cluster, err)
 	}

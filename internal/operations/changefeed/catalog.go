@@ -8,7 +8,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/feedmeta"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/cluster/control"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
@@ -139,7 +138,7 @@ func (s *service) serveDelete(target nodeapi.RangeTarget, reference feedapi.Refe
 var interruptMethod = kv.Method[interruptRequest, kv.Empty]{Name: "feed.interrupt"}
 
 type interruptRequest struct {
-	// IDs keeps a delayed attempt from interrupting a later feed (I17). Release 0.4 sends none, which means all feeds.
+	// IDs keeps a delayed attempt from interrupting a later feed (I17).
 	IDs []feedmeta.ID `cbor:"1,keyasint,omitempty"`
 }
 
@@ -154,12 +153,9 @@ func InterruptFeeds(r *router.Router, feeds []feedmeta.Descriptor) {
 }
 
 func (s *service) serveInterrupt(target nodeapi.RangeTarget, request interruptRequest) (_ kv.Empty, err error) {
-	state, command := target.State.System, system.FeedCommand{IsInterruption: true}
-	if state.GetClusterVersion() >= version.Cluster5 {
-		command.InterruptedIDs = request.IDs
-	}
+	state, command := target.State.System, system.FeedCommand{IsInterruption: true, InterruptedIDs: request.IDs}
 	if slices.ContainsFunc(state.Feeds.Descriptors, func(feed feedmeta.Descriptor) bool {
-		return !feed.IsInterrupted && (request.IDs == nil || slices.Contains(request.IDs, feed.ID))
+		return !feed.IsInterrupted && slices.Contains(request.IDs, feed.ID)
 	}) {
 		_, err = s.commitFeedCommand(target, command)
 	}

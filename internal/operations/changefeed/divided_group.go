@@ -4,7 +4,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/feedmeta"
 	"github.com/curlew-grid/tierkv/internal/base/keygroup"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/routing/feedapi"
 	"github.com/curlew-grid/tierkv/internal/tiering/changelog"
 	"github.com/curlew-grid/tierkv/internal/tiering/quorumclock"
@@ -36,7 +35,7 @@ func (s *readServer) mayDivideGroup(request *feedapi.ReadRequest, positions feed
 
 // findDividedGroup returns the keys of a group that has open changes in page, and whose keys page leaves at different
 // positions or does not cover. Those changes may be part of an atomic write.
-func (s *readServer) findDividedGroup(request *feedapi.ReadRequest, rangeSpan keyspace.Span, page *changelog.Page) (divided *keyspace.Span) {
+func (s *readServer) findDividedGroup(request *feedapi.ReadRequest, page *changelog.Page) (divided *keyspace.Span) {
 	if len(page.OpenChanges) == 0 {
 		return nil
 	}
@@ -48,8 +47,6 @@ func (s *readServer) findDividedGroup(request *feedapi.ReadRequest, rangeSpan ke
 			}
 			span := keyspace.NewPrefixSpan(keyspace.Key(group)).Intersect(request.Span)
 			if bound == span.Start || bound == span.End {
-				continue
-			} else if !s.canReadGroups() && (!rangeSpan.ContainsSpan(span) || page.Positions.GetSpan().ContainsSpan(span)) {
 				continue
 			}
 			_ = feedmeta.VisitChanges(page.OpenChanges, func(change feedmeta.Change) { // This node has encoded them.
@@ -64,6 +61,3 @@ func (s *readServer) findDividedGroup(request *feedapi.ReadRequest, rangeSpan ke
 	}
 	return nil
 }
-
-// canReadGroups is false while a node may ignore feedapi.ReadRequest.IsProbe.
-func (s *readServer) canReadGroups() bool { return s.ActiveVersion.Supports(version.Cluster5) }

@@ -471,9 +471,6 @@ func TestDelayedInterruptionSparesLaterFeed(t *testing.T) {
 		nodetest.Run(t, nodetest.Options{ClusterVersion: clusterVersion}, func(c *nodetest.Cluster) {
 			first := c.CreateFeed("first", "")
 			feeds := c.ReadSystemState().Feeds.Descriptors
-			if clusterVersion < version.Cluster5 {
-				changefeed.InterruptFeeds(c.Router, feeds)
-			}
 			second := c.CreateFeed("second", "")
 			changefeed.InterruptFeeds(c.Router, feeds)
 			c.Sleep(time.Second)

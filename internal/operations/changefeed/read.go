@@ -157,7 +157,7 @@ func (s *readServer) serveReadRange(target nodeapi.RangeTarget, request feedapi.
 	feed, err := s.checkRequest(&request)
 	if err != nil {
 		return response, err
-	} else if request.IsGroup && s.canReadGroups() {
+	} else if request.IsGroup {
 		return s.serveGroup(request)
 	}
 	read := &changelog.Request{Feed: &feed, Part: request.Part, Positions: request.Reads[0].Positions, AvoidsBucket: true, MaxBytes: pageBytes}
@@ -185,7 +185,7 @@ func (s *readServer) serveReadRange(target nodeapi.RangeTarget, request feedapi.
 		response = feedapi.ReadResponse{Changes: page.Changes, Route: &route, Results: []feedapi.RangeResult{{LastSequence: page.LastSequence, Positions: page.Positions}}}
 		if request.PieceBytes > 0 {
 			response.OpenChanges = page.OpenChanges
-		} else if group := s.findDividedGroup(&request, route.Descriptor.Span, &page); group != nil {
+		} else if group := s.findDividedGroup(&request, &page); group != nil {
 			response = feedapi.ReadResponse{Changes: page.Changes[:0], Route: &route, DividedGroup: group}
 		}
 		return err
@@ -254,7 +254,7 @@ func (s *readServer) appendResult(response *feedapi.ReadResponse, view *nodeapi.
 	} else if view.View.State != nil {
 		request.ListsOpenChanges = s.mayDivideGroup(poll, view.Positions)
 		page, err := s.readPage(&view.View, request, response.Changes)
-		if err == nil && s.findDividedGroup(poll, view.View.State.Descriptor.Span, &page) == nil {
+		if err == nil && s.findDividedGroup(poll, &page) == nil {
 			response.Changes, request.MaxBytes, result.LastSequence = page.Changes, request.MaxBytes-page.ReadBytes, page.LastSequence
 			if page.Positions[0] != (feedmeta.Position{Span: view.Positions.GetSpan(), Sequence: page.LastSequence, Epoch: view.Positions[0].Epoch}) {
 				result.Positions = page.Positions

@@ -14,7 +14,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keygroup"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/fencing"
@@ -65,9 +64,7 @@ func (s *service) serveGetRules(kv.Empty) (keygroup.Rules, error) {
 }
 
 func (s *service) serveChange(_ nodeapi.RangeTarget, request fencing.Request[system.ChangeKeyGroups]) (*system.State, error) {
-	if request.Change.RetireTime = 0; s.ActiveVersion.Supports(version.Cluster5) {
-		request.Change.RetireTime = s.Scheduler.Now().UnixNano()
-	}
+	request.Change.RetireTime = s.Scheduler.Now().UnixNano()
 	state, err := fencing.CommitCommand(s.Services, request.Ticket, system.Command{ChangeKeyGroups: &request.Change})
 	if errors.Is(err, rangestate.ErrRefused) && !errors.Is(err, system.ErrTicketUnknown) {
 		err = kv.NewError(kv.StatusInvalid, "%v", err)

@@ -9,7 +9,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/snapshotmeta"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
@@ -131,7 +130,7 @@ func (s *service) storeContent(state *system.State, request snapshotapi.CreateRe
 	if err := s.renewOwnership(); err != nil {
 		return descriptor, err
 	}
-	barrier := &rangestate.SnapshotBarrier{ID: descriptor.ID, SystemVersion: state.Version, IsRecorded: state.GetClusterVersion() >= version.Cluster5}
+	barrier := &rangestate.SnapshotBarrier{ID: descriptor.ID, SystemVersion: state.Version, IsRecorded: true}
 	if err := s.proposeBarriers(span, releaseRequest{Barrier: barrier, IsPreemptible: isPreemptible}); err != nil {
 		return descriptor, err
 	}

@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/routing/feedapi"
 	"github.com/curlew-grid/tierkv/internal/routing/snapshotapi"
 	"github.com/curlew-grid/tierkv/internal/tiering/gc"
@@ -76,20 +78,25 @@ func TestWrongDateAtStartExpiresNoSnapshotAndNoChange(t *testing.T) {
 }
 
 func TestPinnedClusterKeepsEarlierSnapshotsAndChanges(t *testing.T) {
-	for _, clusterVersion := range []int{version.PreviousCluster, version.Cluster} {
-		nodetest.Run(t, nodetest.Options{ClusterVersion: clusterVersion}, func(c *nodetest.Cluster) {
+	// A pin that release 0.4 stored has no time.
+	for _, hasPinTime := range []bool{false, true} {
+		nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
 			c.CreateFeed("all", "")
 			c.PutValue("v", "k")
 			expected := c.CreateSnapshot("bill")
 			createSnapshot(c, "short", time.Minute)
-			for _, member := range c.Nodes {
-				c.CutPower(member)
-			}
-			for _, member := range c.Nodes {
-				c.StartNode(member)
+			if hasPinTime {
+				for _, member := range c.Nodes {
+					c.CutPower(member)
+				}
+				for _, member := range c.Nodes {
+					c.StartNode(member)
+				}
+			} else {
+				c.CommitCommand(keyspace.SystemKey, &rangestate.Command{System: &system.Command{SetObjectsPinned: new(true)}})
 			}
 			requireStatus(t, c.NewSnapshotClient().DeleteSnapshot("bill"), kv.StatusFailed, "gc unpin")
-			if clusterVersion >= version.Cluster5 {
+			if hasPinTime {
 				c.CreateSnapshot("later")
 				c.RequireNoError(c.NewSnapshotClient().DeleteSnapshot("later"))
 			}

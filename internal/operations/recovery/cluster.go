@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/base/access"
@@ -253,7 +252,7 @@ func (c *Client) loadCluster(
 	if err := grouping.AdoptRules(c.Router, summary.State.KeyGroups, c.Deadline, c.newUnchangedCondition(state)); err != nil {
 		return nil, err
 	}
-	users, revocations, err := c.selectUsers(source, state)
+	users, revocations, err := c.selectUsers(source)
 	if err != nil {
 		return nil, err
 	}
@@ -262,15 +261,14 @@ func (c *Client) loadCluster(
 
 // selectUsers returns the source's newest users. For an earlier point, which may be chosen to undo their changes,
 // it returns that point's users without what was revoked since.
-func (c Client) selectUsers(source clusterSource, target *system.State) (access.Users, access.Revocations, error) {
+func (c Client) selectUsers(source clusterSource) (access.Users, access.Revocations, error) {
 	newest := &source.newest.State
 	successors, err := router.CallNode(c.Router, checkSource, c.nodeID, newest.ClusterID, c.Deadline)
 	if err != nil {
 		return nil, nil, err
 	}
-	nodeIDs := append([]keyspace.NodeID{c.nodeID}, slices.Sorted(maps.Keys(target.GetAddresses()))...)
 	for index, clusterID := range append([]keyspace.ClusterID{newest.ClusterID}, successors.IDs...) {
-		record, err := c.readStateRecord(clusterID, nodeIDs)
+		record, err := c.readStateRecord(clusterID)
 		if err != nil {
 			return nil, nil, err
 		} else if record.State == nil {

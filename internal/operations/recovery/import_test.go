@@ -99,12 +99,12 @@ func TestPointWithImportedRowsHasEarlierWrites(t *testing.T) {
 func TestRecoveryFailsOpenImport(t *testing.T) {
 	for _, kind := range []string{"span", "range", "cluster", "restore", "span after upgrade"} {
 		t.Run(kind, func(t *testing.T) {
-			options := newRangeOptions(3)
-			if kind == "span after upgrade" {
-				options.ClusterVersion = version.PreviousCluster
-			}
-			nodetest.Run(t, options, func(c *nodetest.Cluster) {
-				c.RequireNoError(newImportClient(c).BeginImport(importapi.Options{}))
+			nodetest.Run(t, newRangeOptions(3), func(c *nodetest.Cluster) {
+				if kind == "span after upgrade" {
+					c.BeginImportWithoutRecord("")
+				} else {
+					c.RequireNoError(newImportClient(c).BeginImport(importapi.Options{}))
+				}
 				c.RequireNoError(upgrade.FinalizeUpgrade(c.Router, c.GetDeadline()))
 				c.DeleteRange(keyspace.NewPrefixSpan("b"))
 				pointID, _ := publishAll(c)
@@ -167,9 +167,7 @@ func TestPointWithImportedRowsHasConcurrentWrites(t *testing.T) {
 		options.ClusterVersion = clusterVersion
 		nodetest.Run(t, options, func(c *nodetest.Cluster) {
 			var pointID keyspace.GCEpoch
-			if importBesideWrites(c, func() { pointID = publishPoint(c) }); clusterVersion < version.Cluster5 {
-				pointID = publishPoint(c)
-			}
+			importBesideWrites(c, func() { pointID = publishPoint(c) })
 			c.RequireNoError(newClient(c).RecoverSpan(keyspace.UserSpan, pointID))
 			c.RequireContents()
 		})

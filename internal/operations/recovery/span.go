@@ -8,7 +8,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
-	"github.com/curlew-grid/tierkv/internal/replication/fencing"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
 )
 
@@ -51,11 +50,7 @@ func (c Client) RecoverSpan(span keyspace.Span, pointID keyspace.GCEpoch) error 
 		if err := c.checkObjects(point, span, state.Recovery.Points); err != nil {
 			return err
 		}
-		err := c.callForEntries(checkEntry, "check", loadRequest{Point: point}, entries)
-		if fencing.IsUnknownMethodDenial(err) {
-			return kv.NewError(kv.StatusInvalid, "the nodes lack method %q; use the command of their release", checkEntry.Name)
-		}
-		return err
+		return c.callForEntries(checkEntry, "check", loadRequest{Point: point}, entries)
 	}
 	if c.IsDryRun {
 		return checkEntries()
@@ -67,7 +62,7 @@ func (c Client) RecoverSpan(span keyspace.Span, pointID keyspace.GCEpoch) error 
 		return err
 	}
 	if err := checkEntries(); slices.Contains([]kv.Status{kv.StatusFailed, kv.StatusInvalid, kv.StatusDenied}, kv.GetStatus(err)) {
-		// Nodes of an earlier release refuse the check. Nothing was loaded, so only an earlier, interrupted command still needs a pin.
+		// Nothing was loaded, so only an earlier, interrupted command still needs a pin.
 		if !previousPin.IsActive() {
 			if releaseErr := c.releasePin(state); releaseErr != nil {
 				return errors.Join(err, releaseErr)

@@ -12,7 +12,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
-	"github.com/curlew-grid/tierkv/internal/replication/fencing"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
@@ -190,16 +189,10 @@ func (s *service) serveReadStateRecord(clusterID keyspace.ClusterID) (record sta
 	return stateRecord{State: slots[len(slots)-1].state, NodeIDs: slices.Compact(record.NodeIDs)}, err
 }
 
-// readStateRecord asks nodeIDs in turn. It returns the zero record if all run release 0.4.
-func (c Client) readStateRecord(clusterID keyspace.ClusterID, nodeIDs []keyspace.NodeID) (stateRecord, error) {
-	for _, nodeID := range nodeIDs {
-		record, err := router.CallNode(c.Router, readStateRecord, nodeID, clusterID, c.Deadline)
-		if err == nil {
-			return record, nil
-		} else if !fencing.IsUnknownMethod(err) {
-			return record, fmt.Errorf("read the stored system state of cluster %s: %w", clusterID, err)
-		}
+func (c Client) readStateRecord(clusterID keyspace.ClusterID) (stateRecord, error) {
+	record, err := router.CallNode(c.Router, readStateRecord, c.nodeID, clusterID, c.Deadline)
+	if err != nil {
+		return record, fmt.Errorf("read the stored system state of cluster %s: %w", clusterID, err)
 	}
-	c.reportLoss("The nodes run release 0.4, and cannot read the changes of users and members that followed the newest point.")
-	return stateRecord{}, nil
+	return record, nil
 }

@@ -13,7 +13,7 @@ import (
 
 // addStoredState updates the survivors' state, which may be hours old, from the bucket and from their replicas.
 func (c Client) addStoredState(s *survey) error {
-	record, err := c.readStateRecord(s.state.ClusterID, s.survivors)
+	record, err := c.readStateRecord(s.state.ClusterID)
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
-	"github.com/curlew-grid/tierkv/internal/replication/fencing"
 	"github.com/curlew-grid/tierkv/internal/routing/rangewalk"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
@@ -30,7 +29,7 @@ func checkNodeLogs(r *router.Router, deadline time.Time) ([]Problem, error) {
 			return nil
 		}
 		damages, err := router.CallNode(r, checkLogs, node.ID, kv.Empty{}, rangewalk.LimitDeadline(deadline, r.GetScheduler().Now().Add(logTimeout)))
-		if err != nil && !fencing.IsUnknownMethod(err) {
+		if err != nil {
 			problems[index] = []Problem{{Kind: ProblemUnchecked, NodeID: node.ID, Detail: "read its logs: " + err.Error()}}
 		}
 		for _, damage := range damages {

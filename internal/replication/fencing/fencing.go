@@ -4,7 +4,6 @@ package fencing
 
 import (
 	"errors"
-	"strings"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
@@ -19,8 +18,6 @@ const (
 	commitTimeout = 10 * time.Second
 	// Concurrent commands supersede each other's tickets. The limit of their random backoff doubles up to maxBackoff.
 	minBackoff, maxBackoff = 5 * time.Millisecond, 500 * time.Millisecond
-	// unknownMethodDenial is how nodes with TLS refuse a method that their release lacks.
-	unknownMethodDenial = "only nodes may call method"
 )
 
 var (
@@ -120,14 +117,4 @@ func CommitCommand(s *nodeapi.Services, ticket system.Ticket, command system.Com
 		return nil, err
 	}
 	return nil, kv.NewError(kv.StatusUnknown, "commit to the system range: %v", err)
-}
-
-// IsUnknownMethod reports whether err is from a node whose release lacks the called method.
-func IsUnknownMethod(err error) bool {
-	return IsUnknownMethodDenial(err) || kv.GetStatus(err) == kv.StatusInvalid && strings.Contains(err.Error(), "unknown method")
-}
-
-// IsUnknownMethodDenial reports whether err is from a node with TLS whose release lacks the called method.
-func IsUnknownMethodDenial(err error) bool {
-	return kv.GetStatus(err) == kv.StatusDenied && strings.Contains(err.Error(), unknownMethodDenial)
 }

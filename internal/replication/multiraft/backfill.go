@@ -39,7 +39,7 @@ type backfillRequest struct {
 	Replica keyspace.Replica `cbor:"2,keyasint"`
 	// EvictedGenerations are the cold replica's.
 	EvictedGenerations deletion.Map `cbor:"3,keyasint,omitzero"`
-	// StartIndex is that of its replica.BackfillStart. Release 0.4 sends none.
+	// StartIndex is that of its replica.BackfillStart.
 	StartIndex keyspace.LogIndex `cbor:"4,keyasint,omitempty"`
 }
 
@@ -163,9 +163,7 @@ func (s *hostedReplica) offerBackfill(request *backfillRequest) error {
 	}
 	defer view.Release()
 	// Range deletions can be more frequent than trims, so the receiver applies the later ones itself.
-	if offer.TrimmedIndex = trimmedIndex; request.StartIndex == 0 {
-		offer.TrimmedIndex, trimmed = 0, view.Hot.GetDeletions()
-	}
+	offer.TrimmedIndex = trimmedIndex
 	span := view.State.Descriptor.Span
 	source := &snapshotSource{rangeID: s.rangeID, version: view.Hot}
 	source.references = slices.DeleteFunc(slices.Clone(view.Hot.GetReferences()), func(reference engine.Reference) bool {
@@ -269,7 +267,7 @@ func (s *hostedReplica) finishBackfill(request *backfillRequest, offer *raftSnap
 			for i := range imported {
 				imported[i].LastDeletion = record.BackfillStart.LastDeletion
 			}
-			if !offer.Hot.HasUnverifiedField || offer.Hot.UnverifiedGenerations.CountSpans() > 0 {
+			if offer.Hot.UnverifiedGenerations.CountSpans() > 0 {
 				record.AddUnverified(record.EvictedGenerations.Clip(offer.BackfillSpan), &offer.Hot)
 			}
 			record.References, record.EvictedGenerations = slices.Concat(record.References, imported), offer.Hot.EvictedGenerations

@@ -3,7 +3,6 @@ package multiraft
 import (
 	"slices"
 
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
 )
 
@@ -16,8 +15,7 @@ func (m *Manager) listEnclosing(overlapped []*hostedReplica, offer *raftSnapshot
 	return slices.DeleteFunc(slices.Clone(overlapped), func(s *hostedReplica) bool {
 		mayEnclose := m.spans.isEnclosing(s)
 		s.runWithReplica(func(r *replica.Replica) {
-			// Release 0.4 stops at a split whose child has data.
-			mayEnclose = mayEnclose || m.ActiveVersion.Supports(version.Cluster5) && r.GetLeaderNode() == 0 && s.quorumNeeds.hasLastingNeed(s.worker.now)
+			mayEnclose = mayEnclose || (r.GetLeaderNode() == 0 && s.quorumNeeds.hasLastingNeed(s.worker.now))
 		})
 		return !mayEnclose || !s.hasMissedSplitOf(offer)
 	})

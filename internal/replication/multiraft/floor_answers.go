@@ -28,22 +28,18 @@ type readyAnswer struct {
 
 // evidenceScan is the result of one pass over the replicas. It answers all requests that had arrived when it began.
 type evidenceScan struct {
-	answer            votebound.PeerEvidence
 	getPacked         func() votebound.PeerEvidence
 	areMembersCurrent bool
 }
 
-func (m *Manager) getEvidence(request votebound.Request) (votebound.PeerEvidence, error) {
+func (m *Manager) getEvidence(votebound.Request) (votebound.PeerEvidence, error) {
 	var scan evidenceScan
 	// A node that has just started is still applying its logs.
 	m.waitUntil(stepTimeout/2, func() bool {
 		scan, _ = m.floors.scans.GetResult()
 		return scan.areMembersCurrent
 	})
-	answer := scan.answer
-	if request.AcceptsPacked {
-		answer = scan.getPacked()
-	}
+	answer := scan.getPacked()
 	// No candidate could reach a floor whose entries a crash of this node had erased.
 	return answer, m.log.WaitSynced(m.log.GetLastSequence())
 }
@@ -65,7 +61,7 @@ func (m *Manager) scanEvidence() (evidenceScan, error) {
 	})
 	answer.Tombstones = m.CopyTombstones()
 	getPacked := sync.OnceValue(func() votebound.PeerEvidence { return votebound.PackEvidence(answer) })
-	return evidenceScan{answer: answer, getPacked: getPacked, areMembersCurrent: areMembersCurrent}, nil
+	return evidenceScan{getPacked: getPacked, areMembersCurrent: areMembersCurrent}, nil
 }
 
 // adoptFloors implements peer.Options.AdoptFloors. An answer that is not required can still lower a floor, or reveal an erased replica.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
@@ -103,9 +102,7 @@ func (s *hostedReplica) prepareMerge(request nodeapi.MergeRequest) (*rangestate.
 		return nil, fmt.Errorf("a merge needs every replica, and one of range %d has a sync latency of %s", left.ID, latency)
 	}
 	prepare := &rangestate.PrepareMerge{Epoch: left.Epoch, ConfigVersion: left.ConfigVersion, Right: *right}
-	if m.ActiveVersion.Supports(version.Cluster5) {
-		s.runWithReplica(func(r *replica.Replica) { prepare.Term = r.GetTerm() })
-	}
+	s.runWithReplica(func(r *replica.Replica) { prepare.Term = r.GetTerm() })
 	return s.commitCommand(rangestate.Command{PrepareMerge: prepare})
 }
 

@@ -35,7 +35,7 @@ func (s *hostedReplica) checkIncomingWitnesses(joint *keyspace.Descriptor) error
 		}
 		// Within this time, a voter becomes a witness or, if it has just failed, is suspected.
 		m.waitUntil(stepTimeout, func() bool {
-			// Release 0.3 lacks the method, and safety does not depend on the answer.
+			// Safety does not depend on the answer.
 			nonWitnessIDs, _ = router.CallNode(m.Router, selectNonWitnessesMethod, incoming.NodeID, final.ListNodes(), m.getDeadline(stepTimeout))
 			return !wouldAbstain() || !slices.ContainsFunc(nonWitnessIDs, m.IsNodeAlive)
 		})

@@ -34,16 +34,6 @@ func (o *raftSnapshotOffer) describeIncrements(additiveSince keyspace.LogIndex) 
 	}
 }
 
-// distrustEarlierRelease corrects an offer of release 0.4, which gives each backfilled table the initial index.
-func (o *raftSnapshotOffer) distrustEarlierRelease() {
-	for i, index := range o.LastIndexes {
-		if !o.Hot.HasUnverifiedField && index == replica.InitialPosition.Index {
-			o.LastIndexes[i] = 0
-		}
-	}
-	o.Hot.DistrustEarlierRelease(o.State)
-}
-
 // planIncrement returns the references to copy and the base to put them on, or a nil base if the replica needs all of
 // offer. The caller releases the base's version.
 func (s *hostedReplica) planIncrement(offer *raftSnapshotOffer) (newer []engine.Reference, base *snapshotBase) {

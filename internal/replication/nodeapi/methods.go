@@ -47,7 +47,7 @@ type SplitRequest struct {
 	Reason string `cbor:"2,keyasint,omitempty"`
 	// Epoch, unless zero, is the expected epoch of the range that owns the routing key.
 	Epoch keyspace.Epoch `cbor:"3,keyasint,omitempty"`
-	// Restore is set by a restore. Release 0.4 ignores it.
+	// Restore is set by a restore.
 	Restore RestoreCondition `cbor:"4,keyasint,omitzero"`
 }
 

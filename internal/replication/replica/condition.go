@@ -6,7 +6,6 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/storage/table"
 )
@@ -252,14 +251,9 @@ func isRefusedBy(call *kv.Call, failed kv.MutationSet) bool {
 	return false
 }
 
-// isCountedDelete includes, until finalization, what may be the Redis DEL of a node of release 0.4, which does not mark it.
-func (r *Replica) isCountedDelete(call *kv.Call) bool {
-	return call.IsCountedDelete || call.Kind == kv.KindDelete && call.Condition == kv.ConditionPresent && !r.options.ActiveVersion.Supports(version.Cluster5)
-}
-
 // logOutcome adds a write to the batch once its failed mutations are known.
 func (r *Replica) logOutcome(call *kv.Call, failed kv.MutationSet) {
-	if isRefusedBy(call, failed) && r.isCountedDelete(call) && r.state.Import.HoldsKey(call.Key) {
+	if isRefusedBy(call, failed) && call.IsCountedDelete && r.state.Import.HoldsKey(call.Key) {
 		r.addToBatch(call, rangestate.WriteDeleteAbsent, 0)
 	} else if isRefusedBy(call, failed) {
 		r.addToBatch(call, rangestate.WriteConditionFailed, 0)

@@ -18,6 +18,7 @@ type PastInterval struct {
 
 // recordGCInterval precedes a change of gc_interval. Joined entries take the longer interval, so no age is underestimated.
 func (s *State) recordGCInterval() {
+	// A stored log can have entries of an earlier version, which must apply as they did.
 	if s.ClusterVersion < version.Cluster5 {
 		return
 	}

@@ -24,8 +24,9 @@ const (
 // The least sizes of packed elements, by which a decoder bounds its allocations.
 const minReplicaBytes, minMemberBytes, minTombstoneBytes = 9, 3, 2
 
-// Request is the request for a PeerEvidence. Releases up to 0.4 send none of its fields, and ignore them.
+// Request is the request for a PeerEvidence.
 type Request struct {
+	// AcceptsPacked is always set. Without it, a node of release 0.5 answers with the unpacked fields.
 	AcceptsPacked bool `cbor:"1,keyasint,omitempty"`
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/feedmeta"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 	"github.com/curlew-grid/tierkv/internal/routing/snapshotapi"
 )
@@ -147,9 +146,7 @@ func (c Client) OpenFeed(name string, options ReadOptions, authorize func(keyspa
 	if err != nil {
 		return nil, err
 	}
-	consumer := newConsumer(c.Router, reference, cursor, options)
-	consumer.hasVersion5 = lookup.ClusterVersion >= version.Cluster5
-	return consumer, nil
+	return newConsumer(c.Router, reference, cursor, options), nil
 }
 
 // decodeOwnCursor fails unless the cursor is of the same feed, keys and part as expected.

@@ -70,9 +70,7 @@ type Consumer struct {
 	feed      Reference
 	span      keyspace.Span
 	options   ReadOptions
-	// hasVersion5 is set if every node reads compressed cursors and ReadRequest.IsProbe.
-	hasVersion5 bool
-	memory      memoryAccount
+	memory    memoryAccount
 
 	// idleShares have caught up. They wait for pollTime or, without ShouldFollow, are finished.
 	idleShares []*share
@@ -176,14 +174,8 @@ func (c *Consumer) startCalls(now time.Time) {
 	}
 	c.drainQueue(&c.rangeQueue, rangeCallCount, now, rangeTimeout)
 	c.drainQueue(&c.stalledQueue, stalledCallCount, now, stalledTimeout)
-	if c.hasVersion5 {
-		c.drainQueue(&c.probeQueue, probeCallCount, now, rangeTimeout)
-		c.drainQueue(&c.failedQueue, probeCallCount, now, rangeTimeout)
-	} else {
-		// A node of release 0.4 answers a probe with a page.
-		c.drainQueue(&c.probeQueue, rangeCallCount, now, rangeTimeout)
-		c.drainQueue(&c.failedQueue, stalledCallCount, now, stalledTimeout)
-	}
+	c.drainQueue(&c.probeQueue, probeCallCount, now, rangeTimeout)
+	c.drainQueue(&c.failedQueue, probeCallCount, now, rangeTimeout)
 }
 
 func (c *Consumer) pollIdleShares(now time.Time) {
@@ -206,7 +198,7 @@ func (c *Consumer) drainQueue(queue *callQueue, maxCallCount int, now time.Time,
 	for len(queue.shares) > 0 && queue.inFlightCount < maxCallCount {
 		count := min(len(queue.shares), queue.readCount)
 		next := &call{queue: queue, shares: queue.shares[:count:count], startTime: now}
-		if (!queue.isProbe || !c.hasVersion5) && !c.memory.tryReserve(&next.memory, queue.inFlightCount == 0) {
+		if !queue.isProbe && !c.memory.tryReserve(&next.memory, queue.inFlightCount == 0) {
 			return
 		}
 		request := ReadRequest{Span: c.span, Feed: c.feed, Part: c.options.Part, Reads: make([]RangeRead, count), CanJoinGroups: true, IsProbe: queue.isProbe}
@@ -392,9 +384,6 @@ func (c *Consumer) GetCursor() []byte {
 		for _, position := range s.positions {
 			cursor.Positions = feedmeta.AppendPosition(cursor.Positions, position)
 		}
-	}
-	if c.hasVersion5 {
-		return cursor.EncodeCompactly()
 	}
 	return cursor.Encode()
 }

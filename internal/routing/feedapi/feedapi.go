@@ -63,7 +63,7 @@ type Lookup struct {
 	// Feed is nil if none has the name.
 	Feed          *feedmeta.Descriptor `cbor:"1,keyasint,omitempty"`
 	SystemVersion uint64               `cbor:"2,keyasint"`
-	// ClusterVersion is zero from release 0.4.
+	// ClusterVersion is the active version. A consumer of release 0.5 sends probes and compresses cursors from version 5 on.
 	ClusterVersion int `cbor:"3,keyasint,omitempty"`
 }
 

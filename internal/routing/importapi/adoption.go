@@ -6,7 +6,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 )
 
-// InheritOpenImports follows the finalization of cluster version 5. It gives a record to each import that holds all its
+// InheritOpenImports follows a finalization. It gives a record to each import of release 0.4 that holds all its
 // keys, so that a later recovery makes it fail. It may be repeated.
 func (c Client) InheritOpenImports() error {
 	for {
@@ -29,7 +29,7 @@ func (c Client) RestoreRecords(records []importmeta.Record) error {
 	for len(records) > 0 {
 		list, err := callRange(c, ListRecords, keyspace.SystemKey, SpanRequest{Span: GetSpan(records[0].Prefix)})
 		if err == nil {
-			err = ignoreRefusal(c.storeRecord(&Status{storesRecords: true, sequence: list.Sequence}, records[0].MarkAdopted()))
+			err = ignoreRefusal(c.storeRecord(&Status{sequence: list.Sequence}, records[0].MarkAdopted()))
 		}
 		if err == nil {
 			records = records[1:]

@@ -96,20 +96,11 @@ func (c Client) loadInput(id uint64, options Options, input Input, status *Statu
 		return nil
 	}
 	span := input.Blocks[0].Span.Enclose(input.Blocks[len(input.Blocks)-1].Span)
-	uploadRanges := func() error {
-		_, err := walkRanges(c, UploadRange, SpanRequest{span, id}, span)
-		return err
-	}
-	// From cluster version 5 on, the collector protects the points that are stored meanwhile.
-	if !status.storesRecords {
-		if err := uploadRanges(); err != nil {
-			return err
-		}
-	}
 	if err := c.runLoads(id, options, input, planLoads(input, status, status.span)); err != nil {
 		return err
 	}
-	return uploadRanges()
+	_, err := walkRanges(c, UploadRange, SpanRequest{span, id}, span)
+	return err
 }
 
 // load is one call's span, and the indexes [first, end) of the blocks that overlap it.

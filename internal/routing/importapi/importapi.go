@@ -16,7 +16,7 @@ var (
 	EndRange      = kv.Method[SpanRequest, RangeStatus]{Name: "import.end_range"}
 )
 
-// The methods of the system range, from cluster version 5 on. ChangeRecord returns the new sequence, and fails with
+// The methods of the system range. ChangeRecord returns the new sequence, and fails with
 // kv.StatusConditionFailed if its caller must read the records again.
 var (
 	ListRecords  = kv.Method[SpanRequest, RecordList]{Name: "import.list_records", IsReadOnly: true}
@@ -49,7 +49,7 @@ type BeginRequest struct {
 	ID                uint64        `cbor:"2,keyasint"`
 	Prefix            keyspace.Key  `cbor:"3,keyasint"`
 	AllowsDeletedKeys bool          `cbor:"4,keyasint,omitempty"`
-	// HasRecord is not set by release 0.4, nor before cluster version 5.
+	// HasRecord is set by every client since release 0.5. A node refuses the others.
 	HasRecord bool `cbor:"5,keyasint,omitempty"`
 }
 
@@ -74,7 +74,7 @@ type RangeStatus struct {
 	ForgottenSpan *keyspace.Span `cbor:"4,keyasint,omitempty"`
 	// EndedID is that of the last import that the range has ended.
 	EndedID uint64 `cbor:"5,keyasint,omitempty"`
-	// StoresRecords is set if the leader knows that the system range has the records of imports.
+	// StoresRecords is always set. Without it, a client of release 0.5 would store no record.
 	StoresRecords bool `cbor:"6,keyasint,omitempty"`
 }
 

@@ -32,11 +32,8 @@ func (c Client) newRecord(prefix keyspace.Key, phase importmeta.Phase) importmet
 	return importmeta.Record{ID: c.Router.GetScheduler().Random().Uint64() | 1, Prefix: prefix, Phase: phase}
 }
 
-// storeRecord advances status.sequence. It does nothing before cluster version 5.
+// storeRecord advances status.sequence.
 func (c Client) storeRecord(status *Status, record importmeta.Record) error {
-	if !status.storesRecords {
-		return nil
-	}
 	request := ChangeRequest{Span: GetSpan(record.Prefix), Change: importmeta.Change{ReadSequence: status.sequence, Record: record}}
 	sequence, err := callRange(c, ChangeRecord, keyspace.SystemKey, request)
 	if err == nil {
@@ -182,7 +179,9 @@ func (o *opening) takeHolds(status *Status, record importmeta.Record) error {
 			return err
 		}
 	}
-	request := BeginRequest{status.span, record.ID, record.Prefix, o.options.AllowsDeletedKeys, status.storesRecords}
+	request := BeginRequest{
+		Span: status.span, ID: record.ID, Prefix: record.Prefix, AllowsDeletedKeys: o.options.AllowsDeletedKeys, HasRecord: true,
+	}
 	held, err := walkRanges(o.Client, BeginRange, request, status.span)
 	status.RangeSpans, status.Holds = held.RangeSpans, held.Holds
 	if kv.GetStatus(err) != kv.StatusInvalid || record.ID != o.createdID {
@@ -237,7 +236,7 @@ func (c Client) finishImport(record importmeta.Record, input Input, loadErr erro
 		switch {
 		case current.Phase == importmeta.PhaseFinished && current.InputID == input.ID:
 			return nil
-		case !current.IsActive() || len(status.Holds) == 0 && !status.storesRecords:
+		case !current.IsActive():
 			return newEndedError(current)
 		case len(unheld) > 0:
 			return newFailureError(kv.StatusFailed, record.Prefix, unheld[0])

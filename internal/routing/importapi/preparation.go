@@ -18,12 +18,10 @@ type preparation struct {
 
 // PrepareRun precedes the reading of the input, which can take hours. It fails if a run with options would be refused
 // now, whatever its input. It returns the options for RunImport or CancelRun, which cannot revive a key that is deleted
-// from now on, even if an open import ends first. With options.AllowsDeletedKeys, it begins the import for that,
-// from cluster version 5 on.
+// from now on, even if an open import ends first. With options.AllowsDeletedKeys, it begins the import for that.
 func (c Client) PrepareRun(options Options) (Options, error) {
 	options, status, err := c.checkRun(options)
-	// Without a record, a provisional import could not be told from one that `import begin` has confirmed.
-	if err != nil || !options.AllowsDeletedKeys || !status.storesRecords {
+	if err != nil || !options.AllowsDeletedKeys {
 		return options, err
 	}
 	// The repeat of a run that only has to release its holds begins no import.

@@ -21,8 +21,6 @@ type Status struct {
 	endedIDs      []uint64
 
 	span keyspace.Span
-	// storesRecords is set from cluster version 5 on.
-	storesRecords bool
 	// records was read after the holds, and sequence and recoverySequence before them.
 	records          []importmeta.Record
 	sequence         importmeta.Sequence
@@ -47,18 +45,15 @@ func callRange[Request, Response any](c Client, method kv.Method[Request, Respon
 // GetStatus includes imports of longer and shorter prefixes.
 func (c Client) GetStatus(prefix keyspace.Key) (status Status, _ error) {
 	request := SpanRequest{Span: GetSpan(prefix)}
-	var before, after RecordList
-	first, err := callRange(c, DescribeRange, request.Span.Start, request)
-	if err == nil && first.StoresRecords {
-		before, err = callRange(c, ListRecords, keyspace.SystemKey, request)
-	}
+	var after RecordList
+	before, err := callRange(c, ListRecords, keyspace.SystemKey, request)
 	if err == nil {
 		status, err = walkRanges(c, DescribeRange, request, request.Span)
 	}
-	if err == nil && first.StoresRecords {
+	if err == nil {
 		after, err = callRange(c, ListRecords, keyspace.SystemKey, request)
 	}
-	status.span, status.storesRecords, status.records = request.Span, first.StoresRecords, after.Records
+	status.span, status.records = request.Span, after.Records
 	status.sequence, status.recoverySequence = before.Sequence, before.RecoverySequence
 	return status, err
 }

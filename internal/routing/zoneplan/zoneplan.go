@@ -31,7 +31,7 @@ type Range struct {
 	LeaderZone string          `cbor:"2,keyasint,omitempty"`
 	Leader     keyspace.NodeID `cbor:"3,keyasint"`
 	Voters     []Voter         `cbor:"4,keyasint"`
-	// NextVersion rises with each SetMethod. It is zero before cluster version 5.
+	// NextVersion rises with each SetMethod.
 	NextVersion uint64 `cbor:"5,keyasint,omitempty"`
 }
 

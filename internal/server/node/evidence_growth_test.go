@@ -25,6 +25,8 @@ func TestKnownIssueEvidenceGrowsWithCluster(t *testing.T) {
 		for _, member := range c.Nodes[1:] {
 			answer, err := router.CallNode(c.Nodes[0].GetRouter(), getEvidence, member.GetNodeID(), kv.Empty{}, c.GetDeadline())
 			c.RequireNoError(err)
+			answer, err = votebound.UnpackEvidence(answer)
+			c.RequireNoError(err)
 			for _, evidence := range answer.Replicas {
 				if !evidence.HasMemberOnNode(c.Nodes[0].GetNodeID()) {
 					unsharedCount++

@@ -30,6 +30,8 @@ func TestEvidenceNamesDemotedVoter(t *testing.T) {
 		}
 		expected, _ := descriptor.FindReplicaOnNode(s.second.GetNodeID())
 		answer, err := router.CallNode(c.Router, getEvidence, s.leader.GetNodeID(), kv.Empty{}, c.GetDeadline())
+		c.RequireNoError(err)
+		answer, err = votebound.UnpackEvidence(answer)
 		if c.RequireNoError(err); answer.Replicas[descriptor.ID].MaxDemotedID != expected.ID {
 			t.Errorf("the evidence is %+v, expected MaxDemotedID %d", answer.Replicas[descriptor.ID], expected.ID)
 		}

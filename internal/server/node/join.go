@@ -169,7 +169,8 @@ func (n *Node) becomeMember(nodeID keyspace.NodeID, state *system.State, changes
 		}
 		return nil
 	}
-	stored := identity{FormatVersion: state.GetClusterVersion(), ActiveVersion: state.ClusterVersion, ClusterID: state.ClusterID, NodeID: nodeID}
+	stored := identity{FormatVersion: max(state.GetClusterVersion(), version.PreviousCluster), ActiveVersion: state.ClusterVersion,
+		ClusterID: state.ClusterID, NodeID: nodeID}
 	changes = append(changes,
 		checkpoint.Change{Key: identityKey, Value: codec.Marshal(stored)},
 		checkpoint.Change{Key: systemKey, Value: codec.Marshal(state)})

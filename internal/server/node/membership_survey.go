@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
-	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
@@ -45,8 +44,7 @@ func (s *membershipSource) surveyMembership() (admin.Membership, error) {
 		s.failureCount = 0
 		return membership, nil
 	}
-	// A release without the method answers StatusInvalid.
-	if s.failureCount++; s.failureCount >= maxSharedSurveyFailureCount || kv.GetStatus(err) == kv.StatusInvalid {
+	if s.failureCount++; s.failureCount >= maxSharedSurveyFailureCount {
 		return m.surveyor.SurveyMembership(m.NodeID)
 	}
 	return admin.Membership{}, err

@@ -99,7 +99,7 @@ func (r *Reader) announceHotKeys() {
 	var isNeeded atomic.Bool
 	nodeIDs := slices.Sorted(maps.Keys(requests))
 	_ = sched.RunParallel(services.Scheduler, len(nodeIDs), peerConcurrency, func(i int) error {
-		// A failure, as on a node of release 0.4, only leaves that follower cold.
+		// A failure only leaves that follower cold.
 		if hasEvicted, _ := router.CallNode(services.Router, announceKeys, nodeIDs[i], requests[nodeIDs[i]], services.Scheduler.Now().Add(peerTimeout)); hasEvicted {
 			isNeeded.Store(true)
 		}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
@@ -63,7 +62,7 @@ func newObjectChecker(services *nodeapi.Services, permits *sched.Semaphore) *obj
 // findCheck returns the check of the object of sample, which it starts on leader if there is none.
 // It returns nil if the caller must read its own tables.
 func (c *objectChecker) findCheck(sample manifest.Table, leader keyspace.NodeID) *objectCheck {
-	canStart := leader != 0 && sample.DirectorySize > 0 && c.ActiveVersion.Supports(version.Cluster5) && (leader == c.NodeID || c.Host.IsNodeAlive(leader))
+	canStart := leader != 0 && sample.DirectorySize > 0 && (leader == c.NodeID || c.Host.IsNodeAlive(leader))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {

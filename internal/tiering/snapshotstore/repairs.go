@@ -11,7 +11,7 @@ import (
 // The repair records of a snapshot are numbered from 0 and never replaced, so a failed put cannot damage its content.
 const repairsElementPrefix = "repairs-"
 
-// Repair replaces a damaged reference of a snapshot by tables with the same keys and values. It requires cluster version 5.
+// Repair replaces a damaged reference of a snapshot by tables with the same keys and values.
 type Repair struct {
 	Damaged     manifest.Reference `cbor:"1,keyasint"`
 	Replacement manifest.Run       `cbor:"2,keyasint,omitempty"`
