@@ -15,11 +15,44 @@ import (
 // filter replaces output[start:] by its result.
 type filter func(output []byte, start int, record *Record) ([]byte, error)
 
-func (s *Set) parseFilter(term string) (filter, error) {
-	name, rest, _ := strings.Cut(strings.TrimSpace(term), " ")
-	if order := strings.TrimSpace(rest); name == "time" && dateLayouts[order] != "" {
-		return newTimeFilter(order), nil
+const filterSyntax = "time, period MINUTES COLUMN, number, scale FACTOR, round [DIGITS], join COLUMN, default TEXT, " +
+	"trim, remove TEXT, digits, json, pad WIDTH or slice START END"
+
+// cutWord splits text at its first space.
+func cutWord(text string) (word, rest string) {
+	word, rest, _ = strings.Cut(strings.TrimSpace(text), " ")
+	return word, strings.TrimSpace(rest)
+}
+
+// parseFilter adds the columns that the filter reads to template.
+func (s *Set) parseFilter(term string, template *Template) (filter, error) {
+	switch name, argument := cutWord(term); {
+	case name == "time":
+		template.hasTimeFilter = true
+		return s.parseTimeFilter(strings.Fields(argument))
+	case name == "number":
+		return parseNumberFilter(strings.Fields(argument))
+	case name == "scale":
+		return parseScaleFilter(argument)
+	case name == "join" && argument != "":
+		return newJoinFilter(s.addColumn(argument, template)), nil
+	case name == "remove" && argument != "":
+		return newRemoveFilter([]byte(argument)), nil
+	case name == "period":
+		minutesText, column := cutWord(argument)
+		minutes, err := strconv.Atoi(minutesText)
+		if err != nil || minutes < 1 || minutes > 24*60 || column == "" {
+			return nil, fmt.Errorf("the filter is %.80q, expected period MINUTES COLUMN, as in period 60 Hour", term)
+		}
+		return s.newPeriodFilter(minutes, s.addColumn(column, template)), nil
+	default:
+		return parseCountFilter(term)
 	}
+}
+
+// parseCountFilter takes the filters whose arguments, if any, are integers.
+func parseCountFilter(term string) (filter, error) {
+	name, rest := cutWord(term)
 	var numbers []int
 	for argument := range strings.FieldsSeq(rest) {
 		number, err := strconv.Atoi(argument)
@@ -32,21 +65,18 @@ func (s *Set) parseFilter(term string) (filter, error) {
 	case name == "digits" && len(numbers) == 0:
 		return keepDigits, nil
 	case name == "trim" && len(numbers) == 0:
-		return func(output []byte, start int, _ *Record) ([]byte, error) {
-			return append(output[:start], bytes.TrimSpace(output[start:])...), nil
-		}, nil
+		return trimSpace, nil
 	case name == "json" && len(numbers) == 0:
-		return func(output []byte, start int, _ *Record) ([]byte, error) {
-			return jsontext.AppendQuote(output[:start], string(output[start:]))
-		}, nil
-	case name == "number" && len(numbers) == 0:
-		return checkNumber, nil
+		return quoteJSON, nil
+	case name == "round" && len(numbers) <= 1:
+		fractionDigitCount := append(numbers, 0)[0]
+		return newDecimalFilter(func(number decimal) decimal { return number.roundTo(fractionDigitCount) }), nil
 	case name == "pad" && len(numbers) == 1:
 		return newPadFilter(numbers[0]), nil
 	case name == "slice" && len(numbers) == 2 && numbers[0] < numbers[1]:
 		return newSliceFilter(numbers[0], numbers[1]), nil
 	}
-	return nil, fmt.Errorf("the filter is %.80q, expected time [dmy|mdy], trim, digits, json, number, pad WIDTH or slice START END", term)
+	return nil, fmt.Errorf("the filter is %.80q, expected %s", term, filterSyntax)
 }
 
 func isNoDigit(character byte) bool { return character < '0' || character > '9' }
@@ -55,12 +85,33 @@ func keepDigits(output []byte, start int, _ *Record) ([]byte, error) {
 	return output[:start+len(slices.DeleteFunc(output[start:], isNoDigit))], nil
 }
 
-func checkNumber(output []byte, start int, _ *Record) ([]byte, error) {
-	output = append(output[:start], bytes.TrimSpace(output[start:])...)
-	if field := jsontext.Value(output[start:]); field.Kind() != '0' || !field.IsValid() {
-		return nil, fmt.Errorf("%.80q is not a JSON number", output[start:])
+func trimSpace(output []byte, start int, _ *Record) ([]byte, error) {
+	return append(output[:start], bytes.TrimSpace(output[start:])...), nil
+}
+
+func quoteJSON(output []byte, start int, _ *Record) ([]byte, error) {
+	end := len(output)
+	output, err := jsontext.AppendQuote(output, output[start:end])
+	if err != nil {
+		return nil, fmt.Errorf("%.80q is not UTF-8; name the encoding of the file", output[start:end])
 	}
-	return output, nil
+	return append(output[:start], output[end:]...), nil
+}
+
+func newJoinFilter(columnIndex int) filter {
+	return func(output []byte, _ int, record *Record) ([]byte, error) {
+		return record.appendField(append(output, ' '), columnIndex)
+	}
+}
+
+func newRemoveFilter(text []byte) filter {
+	return func(output []byte, start int, _ *Record) ([]byte, error) {
+		end := start
+		for part := range bytes.SplitSeq(output[start:], text) {
+			end += copy(output[end:], part)
+		}
+		return output[:end], nil
+	}
 }
 
 func newPadFilter(width int) filter {

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/curlew-grid/tierkv/internal/base/codec"
 )
 
 // Record holds one record's text for each column of a Set. It is reused without allocation, and is not thread-safe.
@@ -17,6 +19,11 @@ type Record struct {
 	// buffers hold the fields that were decoded.
 	buffers [][]byte
 	json    jsonState
+	// zoneDays and repeatedTimes have an entry for each filter that uses the time zone.
+	zoneDays                                             []zoneDay
+	repeatedTimes                                        []RepeatedTime
+	hasRepeatedTime, omitsLocalTimes, hasUnconvertedTime bool
+	digitBuffer                                          [2 * maxDigitCount]byte
 }
 
 type fieldState uint8
@@ -42,6 +49,8 @@ type jsonState struct {
 func (s *Set) NewRecord() *Record {
 	record := &Record{set: s, fields: make([][]byte, len(s.columns)), buffers: make([][]byte, len(s.columns))}
 	record.states = make([]fieldState, len(s.columns))
+	record.zoneDays = make([]zoneDay, s.zoneUserCount)
+	record.repeatedTimes = make([]RepeatedTime, s.zoneUserCount)
 	record.json.columnIndexes = s.listJSONColumns()
 	return record
 }
@@ -59,6 +68,34 @@ func (r *Record) SetNull(columnIndex int) {
 	if columnIndex >= 0 {
 		r.states[columnIndex] = fieldNull
 	}
+}
+
+// HasUnconvertedTime reports whether a time filter has ever met a time without an offset, and had no zone for it.
+func (r *Record) HasUnconvertedTime() bool { return r.hasUnconvertedTime }
+
+// AppendFields encodes the fields for DecodeFields.
+func (r *Record) AppendFields(output []byte) []byte {
+	for index, state := range r.states {
+		output = append(output, byte(state))
+		if state == fieldPresent {
+			output = codec.AppendBytes(output, r.fields[index])
+		}
+	}
+	return output
+}
+
+// DecodeFields sets all fields, which alias the input of reader. An error is that of reader.
+func (r *Record) DecodeFields(reader *codec.Reader) {
+	for index := range r.states {
+		r.states[index] = fieldState(reader.ReadUint8())
+		if r.states[index] == fieldPresent {
+			r.fields[index] = reader.ReadBytes()
+		}
+	}
+}
+
+func (r *Record) isBlank(columnIndex int) bool {
+	return r.states[columnIndex] != fieldPresent || len(bytes.TrimSpace(r.fields[columnIndex])) == 0
 }
 
 // appendField fails if the column has no text.

@@ -23,12 +23,17 @@ type Options struct {
 	RequiresStrings bool
 	// TimeZone is that of the times that have no offset. If it is nil, they are not converted.
 	TimeZone *time.Location
+	// ReportsRepeatedTimes leaves a local time that has two instants to the caller, who must check
+	// Record.GetRepeatedTimes for each record. Otherwise such a time is an error.
+	ReportsRepeatedTimes bool
 }
 
 // Set holds the templates that are applied to one kind of record. It is thread-safe after its last ParseTemplate.
 type Set struct {
 	options Options
 	columns []string
+	// zoneUserCount filters have a state in each Record.
+	zoneUserCount int
 }
 
 // NewSet returns a set without templates.
@@ -40,7 +45,8 @@ func (s *Set) GetColumns() []string { return s.columns }
 // FindColumn returns the index of a column, or -1 if no template names it.
 func (s *Set) FindColumn(name string) int { return slices.Index(s.columns, name) }
 
-func (s *Set) addColumn(name string) (columnIndex int) {
+func (s *Set) addColumn(name string, template *Template) (columnIndex int) {
+	template.columns = append(template.columns, name)
 	if !slices.Contains(s.columns, name) {
 		s.columns = append(s.columns, name)
 	}
@@ -52,13 +58,18 @@ type placeholder struct {
 	prefix      string
 	columnIndex int
 	filters     []filter
+	// With hasDefault, a blank, null or missing field gives defaultText, which passes only defaultFilters.
+	hasDefault     bool
+	defaultText    string
+	defaultFilters []filter
 }
 
 // Template is immutable.
 type Template struct {
-	placeholders []placeholder
-	suffix       string
-	columns      []string
+	placeholders  []placeholder
+	suffix        string
+	columns       []string
+	hasTimeFilter bool
 }
 
 // ParseTemplate adds the columns of text to the set. It must precede NewRecord.
@@ -66,17 +77,12 @@ func (s *Set) ParseTemplate(text string) (*Template, error) {
 	template := &Template{}
 	offset := 0
 	for _, match := range placeholderPattern.FindAllStringSubmatchIndex(text, -1) {
-		terms := strings.Split(text[match[2]:match[3]], "|")
-		next := placeholder{prefix: text[offset:match[0]], columnIndex: s.addColumn(strings.TrimSpace(terms[0]))}
-		for _, term := range terms[1:] {
-			parsed, err := s.parseFilter(term)
-			if err != nil {
-				return nil, err
-			}
-			next.filters = append(next.filters, parsed)
+		next, err := s.parsePlaceholder(text[match[2]:match[3]], template)
+		if err != nil {
+			return nil, err
 		}
+		next.prefix = text[offset:match[0]]
 		template.placeholders = append(template.placeholders, next)
-		template.columns = append(template.columns, s.columns[next.columnIndex])
 		offset = match[1]
 	}
 	if unclosed := unclosedPattern.FindString(placeholderPattern.ReplaceAllString(text, " ")); unclosed != "" {
@@ -86,8 +92,32 @@ func (s *Set) ParseTemplate(text string) (*Template, error) {
 	return template, nil
 }
 
+func (s *Set) parsePlaceholder(text string, template *Template) (placeholder, error) {
+	terms := strings.Split(text, "|")
+	parsed := placeholder{columnIndex: s.addColumn(strings.TrimSpace(terms[0]), template)}
+	for _, term := range terms[1:] {
+		if name, argument := cutWord(term); name == "default" && !parsed.hasDefault {
+			parsed.hasDefault = true
+			parsed.defaultText = argument
+			continue
+		}
+		next, err := s.parseFilter(term, template)
+		if err != nil {
+			return parsed, err
+		}
+		parsed.filters = append(parsed.filters, next)
+		if parsed.hasDefault {
+			parsed.defaultFilters = append(parsed.defaultFilters, next)
+		}
+	}
+	return parsed, nil
+}
+
 // GetColumns returns the columns that the template names. It is empty for a constant text.
 func (t *Template) GetColumns() []string { return t.columns }
+
+// HasTimeFilter reports whether the template converts a time.
+func (t *Template) HasTimeFilter() bool { return t.hasTimeFilter }
 
 // AppendText appends the template's text for record to output. An error names the column and the cause.
 func (t *Template) AppendText(output []byte, record *Record) (_ []byte, err error) {
@@ -95,11 +125,17 @@ func (t *Template) AppendText(output []byte, record *Record) (_ []byte, err erro
 		next := &t.placeholders[index]
 		output = append(output, next.prefix...)
 		start := len(output)
-		output, err = record.appendField(output, next.columnIndex)
+		filters := next.filters
+		if next.hasDefault && record.isBlank(next.columnIndex) {
+			output = append(output, next.defaultText...)
+			filters = next.defaultFilters
+		} else {
+			output, err = record.appendField(output, next.columnIndex)
+		}
 		if err != nil {
 			return nil, err
 		}
-		for _, applyFilter := range next.filters {
+		for _, applyFilter := range filters {
 			output, err = applyFilter(output, start, record)
 			if err != nil {
 				return nil, fmt.Errorf("column %q: %w", record.set.columns[next.columnIndex], err)
