@@ -9,7 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
-	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
+	"github.com/curlew-grid/tierkv/internal/replication/lastcopy"
 )
 
 // failExports ends the outage while no export has space, and then restarts the members.
@@ -18,7 +18,7 @@ func failExports(t *testing.T, c *nodetest.Cluster, members ...*nodetest.Member)
 	for _, member := range members {
 		member.IsStopAllowed = true
 		member.Disk.SetFaults(vfs.Faults{BeforeOperation: func(operation vfs.Operation, name string) error {
-			if operation == vfs.OperationWrite && strings.HasPrefix(name, multiraft.LostWritesDirectory) {
+			if operation == vfs.OperationWrite && strings.HasPrefix(name, lastcopy.LostWritesDirectory) {
 				return vfs.ErrNoSpace
 			}
 			return nil

@@ -12,16 +12,16 @@ import (
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
-	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
+	"github.com/curlew-grid/tierkv/internal/replication/lastcopy"
 )
 
 func requireExport(t *testing.T, key, value string, members ...*nodetest.Member) {
 	t.Helper()
 	for _, member := range members {
 		var lines []byte
-		names, _ := member.Disk.ListDirectory(multiraft.LostWritesDirectory)
+		names, _ := member.Disk.ListDirectory(lastcopy.LostWritesDirectory)
 		for _, name := range names {
-			data, _ := vfs.ReadFile(member.Disk, path.Join(multiraft.LostWritesDirectory, name))
+			data, _ := vfs.ReadFile(member.Disk, path.Join(lastcopy.LostWritesDirectory, name))
 			lines = append(lines, data...)
 		}
 		if expected := fmt.Sprintf(`{"key_hex":"%x","value_hex":"%x"}`, key, value); !strings.Contains(string(lines), expected) {
@@ -55,7 +55,7 @@ func TestFaultModelLimitOldDirectoriesServeWithoutBucket(t *testing.T) {
 				startNodes(c, c.Nodes...)
 			}
 			c.Sleep(20 * time.Second)
-			requireStopped(t, multiraft.LostWritesDirectory, c.Nodes...)
+			requireStopped(t, lastcopy.LostWritesDirectory, c.Nodes...)
 			requireExport(t, "lost", "outage", c.Nodes...)
 			moved.RequireIntact()
 		})

@@ -13,7 +13,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/operations/recovery"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
-	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
+	"github.com/curlew-grid/tierkv/internal/replication/lastcopy"
 )
 
 func changeUsers(c *nodetest.Cluster, changes ...access.Change) (users access.Users) {
@@ -150,7 +150,7 @@ func TestOverlookedMemberStopsRecoveryOrExportsItsWrites(t *testing.T) {
 		c.ResumeNode(added)
 		c.WaitUntil("the overlooked node stops", func() bool { return added.Node == nil })
 		names, err := added.Disk.ListDirectory(".")
-		if c.RequireNoError(err); !slices.Contains(names, multiraft.LostWritesDirectory) || !slices.Contains(names, "ROLLBACK") {
+		if c.RequireNoError(err); !slices.Contains(names, lastcopy.LostWritesDirectory) || !slices.Contains(names, "ROLLBACK") {
 			t.Errorf("the node stopped with error %v and the files %v, expected an export and its record", added.StopError, names)
 		}
 	})

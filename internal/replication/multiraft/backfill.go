@@ -225,7 +225,7 @@ func (s *hostedReplica) receiveBackfill(offer *raftSnapshotOffer) error {
 	} else if !m.disk.ReserveOptional(byteCount) {
 		if state := s.getState(); state == nil {
 			return errReplicaRemoved
-		} else if err := m.checkOmission(state, &offer.Hot, offer.Backfill.EvictedGenerations); err != nil {
+		} else if err := m.lastCopies.CheckOmission(state, &offer.Hot, offer.Backfill.EvictedGenerations); err != nil {
 			return err
 		}
 		return s.finishBackfill(offer.Backfill, offer, nil)
@@ -276,7 +276,7 @@ func (s *hostedReplica) finishBackfill(request *backfillRequest, offer *raftSnap
 	}
 	if m.waitUntil(stepTimeout, func() bool { return len(m.editHotLists([]*hostedReplica{s}, addTables)) == 0 }); err == nil {
 		m.metrics.backfillBytes.Add(float64(sumTableSizes(imported)))
-		m.requestVerification()
+		m.lastCopies.RequestVerification()
 	}
 	return err
 }

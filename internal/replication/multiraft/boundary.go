@@ -70,7 +70,7 @@ func (s *hostedReplica) tryBoundaryChange(change *replica.BoundaryChange) error 
 	dropsChild := change.Result.Child != nil && m.spans.isEnclosing(s)
 	if dropsChild {
 		// The replicas inside its span need not hold all keys of the child (I15). No later entry concerns those keys.
-		if err := m.detachCopy(s.rangeID, change.Position.Index); err != nil {
+		if err := m.lastCopies.DetachCopy(s, change.Position.Index); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
+	"github.com/curlew-grid/tierkv/internal/replication/lastcopy"
 	"github.com/curlew-grid/tierkv/internal/storage/diskbudget"
 	"github.com/curlew-grid/tierkv/internal/storage/engine"
 )
@@ -66,15 +67,13 @@ func (m *Manager) refreshDiskLimit() (ballastBytes int64, err error) {
 	}
 	configured := cmp.Or(m.DiskLimit, m.System.GetSystemState().Settings.DiskLimit, totalBytes)
 	usableBytes := m.getAllocatedBytes() + freeBytes
-	if m.GetExportBytes() > 0 {
-		// An operator may have deleted them.
-		m.measureExports()
-	}
-	exportBytes, retiredBytes := m.GetExportBytes(), m.budget.retiredBytes.Load()
-	m.exports.limitWithoutExports.Store(diskbudget.ChooseLimit(configured, usableBytes+exportBytes, retiredBytes))
-	m.exports.limitWithExports.Store(diskbudget.ChooseLimit(configured, usableBytes, retiredBytes+max(exportBytes, 1)))
+	exportBytes, retiredBytes := m.lastCopies.RefreshExportBytes(), m.budget.retiredBytes.Load()
 	m.disk.SetLimit(diskbudget.ChooseLimit(configured, usableBytes, retiredBytes+exportBytes))
-	m.exports.countedBytes.Store(exportBytes)
+	m.lastCopies.SetDiskLimits(lastcopy.DiskLimits{
+		CountedBytes:   exportBytes,
+		WithoutExports: diskbudget.ChooseLimit(configured, usableBytes+exportBytes, retiredBytes),
+		WithExports:    diskbudget.ChooseLimit(configured, usableBytes, retiredBytes+max(exportBytes, 1)),
+	})
 	m.disk.SetCapacity(diskbudget.ChooseLimit(totalBytes, usableBytes, 0))
 	usage := m.disk.MeasureUsage()
 	m.log.LimitSegmentSize(max(usage.Limit/128, diskbudget.MinSegmentBytes))

@@ -15,7 +15,7 @@ func (m *Manager) listEnclosing(overlapped []*hostedReplica, offer *raftSnapshot
 	return slices.DeleteFunc(slices.Clone(overlapped), func(s *hostedReplica) bool {
 		mayEnclose := m.spans.isEnclosing(s)
 		s.runWithReplica(func(r *replica.Replica) {
-			mayEnclose = mayEnclose || (r.GetLeaderNode() == 0 && s.quorumNeeds.hasLastingNeed(s.worker.now))
+			mayEnclose = mayEnclose || (r.GetLeaderNode() == 0 && s.quorumNeeds.HasLastingNeed(s.worker.now))
 		})
 		return !mayEnclose || !s.hasMissedSplitOf(offer)
 	})

@@ -55,9 +55,6 @@ func countExpired(references []engine.Reference, state *rangestate.State, window
 	return hotlist.CountEvictable(references[start:], state)
 }
 
-// SetEvictionGuard must be called before Start.
-func (m *Manager) SetEvictionGuard(guard nodeapi.EvictionGuard) { m.evictionGuard = guard }
-
 // runEvictor evicts uploaded tables by age and by disk use, and measures the backlog.
 // On an idle node it also empties the caches in memory.
 func (m *Manager) runEvictor() {
@@ -92,7 +89,7 @@ func (m *Manager) runEvictor() {
 		m.pendingBytes.Store(usage.pendingBytes)
 		m.maxRunCount.Store(usage.runCount)
 		// Tables that a full disk keeps from being evicted do not matter here, since writes are refused then anyway.
-		m.disk.SetTierUsage(usage.backlogBytes, max(usage.evictableBytes-m.measureBlockedBytes(hasBlock), 0)+m.removed.measureEvictableBytes())
+		m.disk.SetTierUsage(usage.backlogBytes, max(usage.evictableBytes-m.measureBlockedBytes(hasBlock), 0)+m.lastCopies.MeasureEvictableBytes())
 		// Workers signal after every batch while the disk is above the threshold, even if nothing is evictable,
 		// and freed extents leave the allocated bytes only a moment later.
 		m.Scheduler.Sleep(m.Tuning.MaintenanceInterval / 5)
@@ -181,18 +178,16 @@ func (m *Manager) evictTables(windows retentionWindows, cause nodeapi.EvictionCa
 	})
 	var evictedBytes int64
 	hasReachedAll, hasBlock := true, false
-	if m.evictionGuard != nil {
-		for index, verdict := range m.evictionGuard(cause, evictions) {
-			if s := candidates[index].hostedReplica; isByPressure && verdict == nodeapi.EvictionBlocked {
-				hasBlock = true
-				s.worker.runLocked(func() { s.blockedWindow = new(plans[s].window) })
-			}
-			if verdict != nodeapi.EvictionAllowed {
-				candidates[index].hostedReplica, hasReachedAll = nil, false
-			}
+	for index, verdict := range m.lastCopies.JudgeEvictions(cause, evictions) {
+		if s := candidates[index].hostedReplica; isByPressure && verdict == nodeapi.EvictionBlocked {
+			hasBlock = true
+			s.worker.runLocked(func() { s.blockedWindow = new(plans[s].window) })
 		}
-		candidates = slices.DeleteFunc(candidates, func(c flushCandidate) bool { return c.hostedReplica == nil })
+		if verdict != nodeapi.EvictionAllowed {
+			candidates[index].hostedReplica, hasReachedAll = nil, false
+		}
 	}
+	candidates = slices.DeleteFunc(candidates, func(c flushCandidate) bool { return c.hostedReplica == nil })
 	evictionPool.ClearAndRecycle(evictions)
 	for chunk := range slices.Chunk(listCandidateReplicas(m.sortCandidates(staleCandidates)), maxFlushReplicaCount) {
 		locked, busy := tryAcquireCheckpointLocks(chunk)
@@ -330,7 +325,7 @@ func (m *Manager) measureTierUsage(window retentionWindow) (total tierUsage, has
 // hasBlock is set if the guard has just blocked an eviction by disk pressure.
 func (m *Manager) measureBlockedBytes(hasBlock bool) (byteCount int64) {
 	// The guard will block all uncompared tables, which the backlog limit must show from the start of an outage.
-	blocksUncompared := m.verification.replicaCount.Load() > 0 && m.IsBucketHealthy != nil && !m.IsBucketHealthy()
+	blocksUncompared := m.lastCopies.CountUnverifiedReplicas() > 0 && m.IsBucketHealthy != nil && !m.IsBucketHealthy()
 	if !hasBlock && !blocksUncompared {
 		return 0
 	}

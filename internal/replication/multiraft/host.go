@@ -206,12 +206,10 @@ func (m *Manager) GetNodeLoad() nodeapi.NodeLoad {
 		IsUnconfirmed: !m.peers.IsConfirmed(nil) || m.floors.isWaiting.Load() || m.isAbstentionBlocking(),
 		IsCatchingUp:  m.isCatchingUp(), IsRolledBack: m.peers.GetRollbackError() != nil,
 		Degradation: health.Report.Verdict, UnreachablePeers: m.peers.ListUnreachablePeers(), OverloadedPeers: m.peers.ListOverloadedPeers(),
-		IsFreeingSpace:         health.IsFreeingSpace,
-		DifferingReplicaCount:  int(m.verification.differingCount.Load()),
-		PendingComparisonCount: int(m.verification.pendingCount.Load()),
-		HasErasedCheckpoints:   m.Checkpoints.IsErased(),
-		UnrebuiltObject:        m.getUnrebuiltObject(),
+		IsFreeingSpace:       health.IsFreeingSpace,
+		HasErasedCheckpoints: m.Checkpoints.IsErased(),
 	}
+	m.lastCopies.AddToLoad(&load)
 	load.ReplicaCount, load.LeaderCount = m.countReplicas()
 	return load
 }

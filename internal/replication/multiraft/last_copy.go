@@ -3,54 +3,13 @@ package multiraft
 import (
 	"fmt"
 	"math"
-	"time"
+	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
-	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/replication/lastcopy"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
-	"github.com/curlew-grid/tierkv/internal/routing/rangewalk"
+	"github.com/curlew-grid/tierkv/internal/storage/checkpoint"
 )
-
-const (
-	// quorumNeedDelay is how long a range must need this node before a last copy is detached. A new leader needs every member
-	// for a moment, until the others have answered.
-	quorumNeedDelay = 3 * time.Second
-	// maxOfferInterval exceeds the time between the offers of a leader that keeps being refused.
-	maxOfferInterval = 3 * stepTimeout
-)
-
-// quorumNeed is an uninterrupted series of required offers.
-type quorumNeed struct{ firstOfferAt, lastOfferAt time.Time }
-
-// quorumNeeds has the current series of each range whose offers overlap a replica.
-type quorumNeeds map[keyspace.RangeID]quorumNeed
-
-func (s *hostedReplica) recordOffer(offer *raftSnapshotOffer) {
-	now, rangeID := s.worker.now, offer.State.Descriptor.ID
-	need := s.quorumNeeds[rangeID]
-	if now.Sub(need.lastOfferAt) > maxOfferInterval {
-		need.firstOfferAt = now
-	}
-	need.lastOfferAt = now
-	switch {
-	case !offer.IsRequired:
-		delete(s.quorumNeeds, rangeID)
-	case s.quorumNeeds == nil:
-		s.quorumNeeds = quorumNeeds{rangeID: need}
-	default:
-		s.quorumNeeds[rangeID] = need
-	}
-}
-
-func (n quorumNeeds) hasLastingNeed(now time.Time) bool {
-	for _, need := range n {
-		if now.Sub(need.lastOfferAt) <= maxOfferInterval && need.lastOfferAt.Sub(need.firstOfferAt) >= quorumNeedDelay {
-			return true
-		}
-	}
-	return false
-}
 
 // checkDisposable fails unless a majority serves each key of the replica that is outside the spans of successors.
 // A replica that missed a split can be the last copy of the other half, about which news of its own range says nothing (I15).
@@ -60,31 +19,27 @@ func (s *hostedReplica) checkDisposable(successors ...keyspace.Span) error {
 	var isNeeded bool
 	s.runWithReplica(func(r *replica.Replica) {
 		if state := r.GetState(); state != nil {
-			otherSpans, isNeeded = state.Descriptor.Span.ListGaps(successors), s.quorumNeeds.hasLastingNeed(s.worker.now)
+			otherSpans, isNeeded = state.Descriptor.Span.ListGaps(successors), s.quorumNeeds.HasLastingNeed(s.worker.now)
 		}
 	})
 	if isNeeded && len(otherSpans) > 0 {
-		return s.worker.manager.detachCopy(s.rangeID, math.MaxUint64)
+		return s.worker.manager.lastCopies.DetachCopy(s, math.MaxUint64)
 	}
 	for _, span := range otherSpans {
-		if err := s.worker.manager.checkServed(span); err != nil {
+		if err := s.worker.manager.lastCopies.CheckServed(span); err != nil {
 			return fmt.Errorf("the replica of range %d may be the last copy of %s: %w", s.rangeID, span, err)
 		}
 	}
 	return nil
 }
 
-// checkServed fails unless a leader with a majority answers for each key of span.
-func (m *Manager) checkServed(span keyspace.Span) error {
-	options := rangewalk.Options{Span: span, Concurrency: maxOwnerQueryCount, CallTimeout: stepTimeout}
-	return rangewalk.CallAll(m.Router, nodeapi.DescribeRange, kv.Empty{}, options, func(kv.Route) {})
-}
-
 // checkReplaceable is checkDisposable for each replica that an offer overlaps.
 func (m *Manager) checkReplaceable(offer *raftSnapshotOffer) error {
 	span := offer.State.Descriptor.Span
 	for _, s := range m.spans.listOverlapping(span, nil) {
-		s.runWithReplica(func(*replica.Replica) { s.recordOffer(offer) })
+		s.runWithReplica(func(*replica.Replica) {
+			s.quorumNeeds.RecordOffer(offer.State.Descriptor.ID, offer.IsRequired, s.worker.now)
+		})
 		// A recovery makes its offers locally, and only after it has read what they replace.
 		if state := s.getState(); state != nil && state.Descriptor.Span.Start >= span.Start && offer.From != m.NodeID {
 			if err := s.checkDisposable(span); err != nil {
@@ -93,4 +48,24 @@ func (m *Manager) checkReplaceable(offer *raftSnapshotOffer) error {
 		}
 	}
 	return nil
+}
+
+// listCopyHolders returns the replicas that may lose last copies when s installs offer and absorbs others.
+func (s *hostedReplica) listCopyHolders(absorbed []*hostedReplica, offer *raftSnapshotOffer) []*hostedReplica {
+	// A recovery makes its offers locally, and only after it has read what they replace.
+	if offer.From == s.worker.manager.NodeID {
+		return nil
+	}
+	hasEvictions := offer.Hot.GetEvictedGenerations().CountSpans() > 0
+	return slices.DeleteFunc(append(slices.Clone(absorbed), s), func(replaced *hostedReplica) bool {
+		state, keepsTables := replaced.getState(), replaced == s && offer.base != nil
+		return state == nil || (!hasEvictions || keepsTables) && offer.State.Descriptor.Span.ContainsSpan(state.Descriptor.Span)
+	})
+}
+
+// commitRemovals is commitCheckpoints, which also stores copies.
+func (m *Manager) commitRemovals(jobs []*checkpointJob, changes []checkpoint.Change, copies lastcopy.RemovedCopies) {
+	m.lastCopies.CommitRemovedCopies(copies, func(records []checkpoint.Change) {
+		m.commitCheckpoints(jobs, append(changes, records...)...)
+	})
 }

@@ -65,7 +65,7 @@ func (s *hostedReplica) discardLostReplica(routes *lostRoutes) error {
 		return nil
 	}
 	defer capture.View.Release()
-	if err := m.exportCapture(&capture, true); err != nil {
+	if err := m.lastCopies.ExportCapture(&capture, true); err != nil {
 		return err
 	}
 	descriptor := &capture.View.State.Descriptor

@@ -7,6 +7,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
+	"github.com/curlew-grid/tierkv/internal/replication/lastcopy"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
@@ -38,7 +39,7 @@ func (s *hostedReplica) saveLostWritesBeforeRemoval(isMerged bool) error {
 	case err != nil:
 		return cmp.Or(s.saveLostWrites(nil), s.checkConflictSaved())
 	case isMerged || ownerID != 0 && ownerID != s.rangeID:
-		return s.exportMergedReplica(true)
+		return s.worker.manager.lastCopies.ExportMergedReplica(s, true)
 	case ownerID == 0:
 		return s.exportUncomparedReplica()
 	}
@@ -84,11 +85,11 @@ func (s *hostedReplica) exportUncomparedReplica() error {
 		return fmt.Errorf("no leader of range %d has answered within %s, so its replica may hold lost writes", s.rangeID, stepTimeout)
 	}
 	s.worker.manager.Logger.Warn("exporting a replaced replica, since it blocks a new one and no leader has answered to exclude lost writes",
-		"range", s.rangeID, "directory", LostWritesDirectory)
+		"range", s.rangeID, "directory", lastcopy.LostWritesDirectory)
 	// A removal and a snapshot can export the same file at once.
 	s.acquireCheckpointLock()
 	defer s.releaseCheckpointLock()
-	return s.exportReplica(false)
+	return s.worker.manager.lastCopies.ExportReplica(s, false)
 }
 
 func (s *hostedReplica) checkConflictSaved() (err error) {
@@ -123,7 +124,7 @@ func (s *hostedReplica) saveLostWrites(leaderTermStarts []consensus.Position) er
 		err = m.RecordLostWrites(proof)
 	}
 	if err == nil && s.rangeID != keyspace.SystemRangeID {
-		err = m.exportCapture(&capture, true)
+		err = m.lastCopies.ExportCapture(&capture, true)
 	}
 	if err == nil {
 		err = m.discardLostDescendants(capture.View.State.Descriptor, conflictIndex, leaderTermStarts)

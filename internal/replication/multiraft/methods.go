@@ -37,9 +37,6 @@ func (m *Manager) registerMethods() {
 	nodeapi.RegisterNodeMethod(m.methods, sendBackfillMethod, m.sendBackfill)
 	nodeapi.RegisterNodeMethod(m.methods, announceColdMethod, m.recordColdReplicas)
 	nodeapi.RegisterNodeMethod(m.methods, checkColdMethod, m.checkCold)
-	nodeapi.RegisterNodeMethod(m.methods, getHeldGenerationsMethod, m.getHeldGenerations)
-	nodeapi.RegisterNodeMethod(m.methods, mustDelayRemovalMethod, m.mustDelayRemoval)
-	nodeapi.RegisterNodeMethod(m.methods, nodeapi.HasUncheckedCopies, m.hasUncheckedCopies)
 }
 
 // registerReplicaMethod serves a range method that plans each step from the current state, so that a refused step is worth a retry.

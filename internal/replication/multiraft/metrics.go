@@ -55,6 +55,6 @@ func (m *Manager) registerGauges() {
 		func() int64 { return m.disk.MeasureUsage().BacklogBytes })
 	addGauge("pending_bytes", "Sealed data of the ranges that this node leads that is not uploaded yet.", m.pendingBytes.Load)
 	addGauge("cold_replicas", "Replicas that still lack the hot copies of uploaded data.", m.backfills.countCold)
-	addGauge("unverified_replicas", "Replicas that read uploaded data from the bucket until their hot copies have been compared with it.", m.verification.replicaCount.Load)
+	addGauge("unverified_replicas", "Replicas that read uploaded data from the bucket until their hot copies have been compared with it.", m.lastCopies.CountUnverifiedReplicas)
 	addGauge("cold_runs_max", "The most runs in the manifest of a local replica.", m.maxRunCount.Load)
 }

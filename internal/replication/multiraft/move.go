@@ -124,7 +124,7 @@ func (s *hostedReplica) commitMembers(descriptor *keyspace.Descriptor, members [
 
 // enterJoint swaps the voters once every learner has caught up, provided that both the old and the new voters have a working majority.
 func (s *hostedReplica) enterJoint(descriptor *keyspace.Descriptor, nodeIDs []keyspace.NodeID) error {
-	joint := keyspace.Descriptor{Replicas: slices.Clone(descriptor.Replicas)}
+	joint := keyspace.Descriptor{ID: s.rangeID, Replicas: slices.Clone(descriptor.Replicas)}
 	for i, member := range joint.Replicas {
 		if member.Role == keyspace.RoleLearner {
 			joint.Replicas[i].Role = keyspace.RoleIncoming
@@ -148,8 +148,11 @@ func (s *hostedReplica) enterJoint(descriptor *keyspace.Descriptor, nodeIDs []ke
 	if err != nil || blockingReason != nil {
 		return cmp.Or(err, blockingReason)
 	}
-	if err := s.checkOutgoingCopies(&joint, nodeIDs); err != nil {
-		return err
+	// A range without objects, such as the system range, has nothing to check.
+	if state := s.getState(); state != nil && len(state.Manifest.Runs) > 0 {
+		if err := s.worker.manager.lastCopies.CheckOutgoingCopies(&joint, nodeIDs); err != nil {
+			return err
+		}
 	}
 	if err := s.checkPromotion(descriptor); err != nil {
 		return err

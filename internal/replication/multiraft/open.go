@@ -14,6 +14,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
 	"github.com/curlew-grid/tierkv/internal/replication/hotlist"
+	"github.com/curlew-grid/tierkv/internal/replication/lastcopy"
 	"github.com/curlew-grid/tierkv/internal/replication/peer"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
 	"github.com/curlew-grid/tierkv/internal/replication/replicarecord"
@@ -99,38 +100,24 @@ func Open(options Options, records map[string][]byte, peerOptions peer.Options) 
 		}
 		hotLists[i] = hotlist.SetLastIndex(recovered.replicas[rangeID].hot.References, recovered.replicas[rangeID].checkpoint.Applied.Index)
 	}
-	detached, err := m.detached.loadRecords(records)
-	if err != nil {
-		return nil, err
-	}
-	for _, loaded := range detached {
-		hotLists = append(hotLists, loaded.Hot.References)
-	}
-	removedCopies, err := m.removed.loadRecords(records)
-	if err != nil {
-		return nil, err
-	}
-	for _, loaded := range removedCopies {
-		hotLists = append(hotLists, loaded.Hot.References)
-	}
 	var versions []*engine.Version
-	m.engine, versions, err = engine.OpenStore(engine.Options{
-		FS: m.FS, Directory: TableDirectory, Scheduler: m.Scheduler, Metrics: m.Metrics, Logger: m.Logger,
-		MetadataCacheBytes: m.MemoryLimit / 16, MemoryBudget: m.MemoryBudget, BlockSize: m.Tuning.HotBlockSize, Overflow: m.Overflow,
-		Version1Share: m.Tuning.Version1Share, MaxOpenFiles: m.MaxOpenTableFiles,
-	}, hotLists)
+	err = m.lastCopies.Open(records, func(copyLists [][]engine.Reference) (*engine.Store, []*engine.Version, error) {
+		m.engine, versions, err = engine.OpenStore(engine.Options{
+			FS: m.FS, Directory: TableDirectory, Scheduler: m.Scheduler, Metrics: m.Metrics, Logger: m.Logger,
+			MetadataCacheBytes: m.MemoryLimit / 16, MemoryBudget: m.MemoryBudget, BlockSize: m.Tuning.HotBlockSize, Overflow: m.Overflow,
+			Version1Share: m.Tuning.Version1Share, MaxOpenFiles: m.MaxOpenTableFiles,
+		}, append(hotLists, copyLists...))
+		if err != nil {
+			return nil, nil, fmt.Errorf("open the hot tables: %w", err)
+		}
+		return m.engine, versions[len(hotLists):], nil
+	})
 	if err != nil {
-		return nil, fmt.Errorf("open the hot tables: %w", err)
-	}
-	for i, loaded := range detached {
-		loaded.version = versions[len(rangeIDs)+i]
-	}
-	for i, loaded := range removedCopies {
-		loaded.version = versions[len(rangeIDs)+len(detached)+i]
+		return nil, err
 	}
 	m.SetRetiredBytes(options.RetiredBytes)
 	backlogBytes, evictableBytes := recovered.measureTierUsage()
-	m.disk.SetTierUsage(backlogBytes, evictableBytes+m.removed.measureEvictableBytes())
+	m.disk.SetTierUsage(backlogBytes, evictableBytes+m.lastCopies.MeasureEvictableBytes())
 	if _, err := m.refreshDiskLimit(); err != nil {
 		return nil, err
 	}
@@ -170,8 +157,6 @@ func newManager(options Options) *Manager {
 		chunkPermits:   sched.NewSemaphore(scheduler, maxChunkFetchCount),
 		overflowSignal: scheduler.NewSignal(), overflowPermits: sched.NewSemaphore(scheduler, overflowPermitCount),
 		floors:            floorKeeper{mutex: sched.NewMutex(scheduler), signal: scheduler.NewSignal(), inherited: map[keyspace.RangeID]consensus.VoteLowerBound{}},
-		detached:          detachedCopies{mutex: sched.NewMutex(scheduler), byKey: map[string]*detachedCopy{}},
-		removed:           removedCopies{signal: scheduler.NewSignal(), byKey: map[string]*removedCopy{}},
 		rangeIDs:          rangeIDPool{mutex: sched.NewMutex(scheduler)},
 		outgoingSnapshots: outgoingSnapshots{permits: sched.NewSemaphore(scheduler, maxOutgoingSnapshotCount), sources: map[snapshotID]*snapshotSource{}},
 		replicaOptions: replica.Options{
@@ -181,13 +166,15 @@ func newManager(options Options) *Manager {
 		},
 	}
 	m.floors.scans = sched.NewSharedCall(scheduler, m.scanEvidence)
-	m.exports.fileMutex, m.exports.comparisonMutex = sched.NewMutex(m.Scheduler), sched.NewMutex(m.Scheduler)
 	m.replicaOptions.GetKeyGroups = func() keygroup.Rules { return m.System.GetSystemState().KeyGroups }
 	m.replicaOptions.VersionBudget = &versioncache.Budget{LimitBytes: m.getWriteMemoryLimit() / 6, Memory: m.MemoryBudget}
 	// Refused work is retried within two maintenance intervals.
 	m.disk = diskbudget.New(m.measureFiles, 5*tuning.MaintenanceInterval/2)
 	m.backfills.cold, m.coldMembers.lists = map[*hostedReplica]int{}, map[keyspace.NodeID]coldList{}
-	m.verification.requestCount.Store(1)
+	m.lastCopies = lastcopy.New(lastcopy.Options{
+		NodeID: m.NodeID, MaintenanceInterval: tuning.MaintenanceInterval, Host: lastCopyHost{m}, Scheduler: scheduler,
+		FS: m.FS, Disk: m.disk, Router: m.Router, Logger: m.Logger, IsBucketHealthy: m.IsBucketHealthy,
+	})
 	m.metrics = newMetrics(options.Metrics)
 	for range options.WorkerCount {
 		m.workers = append(m.workers, newWorker(m, len(m.workers)))

@@ -144,11 +144,8 @@ func (m *Manager) getOverflowMoveSize() int64 {
 	return min(1+m.disk.GetLimit()*overflowMovePercent/100, m.Overflow.GetTargetFileSize())
 }
 
-// tableCopies maps local tables to their copies in an overflow object.
-type tableCopies = map[engine.TablePosition]engine.Reference
-
 // moveTablesToOverflow stores one object, and releases the versions of moves.
-func (m *Manager) moveTablesToOverflow(moves []tableMove, relocate func(tableCopies)) error {
+func (m *Manager) moveTablesToOverflow(moves []tableMove, relocate func(replicarecord.TableCopies)) error {
 	if len(moves) == 0 {
 		return nil
 	}
@@ -157,7 +154,7 @@ func (m *Manager) moveTablesToOverflow(moves []tableMove, relocate func(tableCop
 	}
 	writer := m.engine.NewOverflowWriter()
 	defer writer.Close()
-	copies := tableCopies{}
+	copies := replicarecord.TableCopies{}
 	for _, move := range moves {
 		copied, err := writer.CopyTable(move.source)
 		if err != nil {
@@ -178,7 +175,7 @@ func (m *Manager) moveTablesToOverflow(moves []tableMove, relocate func(tableCop
 }
 
 // relocateTables switches all replicas that share a table to its copy, since the space is free only after the last one.
-func (m *Manager) relocateTables(copies tableCopies) {
+func (m *Manager) relocateTables(copies replicarecord.TableCopies) {
 	hasCopy := func(reference engine.Reference) bool {
 		_, isFound := copies[reference.GetTablePosition()]
 		return isFound
@@ -190,17 +187,7 @@ func (m *Manager) relocateTables(copies tableCopies) {
 		}
 	})
 	m.waitUntil(stepTimeout, func() bool {
-		hostedReplicas = m.editHotLists(hostedReplicas, func(_ *hostedReplica, record *replicarecord.Hot) bool { return relocateTables(record, copies) })
+		hostedReplicas = m.editHotLists(hostedReplicas, func(_ *hostedReplica, record *replicarecord.Hot) bool { return record.RelocateTables(copies) })
 		return len(hostedReplicas) == 0
 	})
-}
-
-func relocateTables(r *replicarecord.Hot, copies tableCopies) (isChanged bool) {
-	for i := range r.References {
-		source := r.References[i]
-		if copied, isFound := copies[source.GetTablePosition()]; isFound {
-			r.References, isChanged = engine.RelocateTable(r.References, source, copied)
-		}
-	}
-	return isChanged
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
-	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
+	"github.com/curlew-grid/tierkv/internal/replication/lastcopy"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/routing/importapi"
@@ -270,11 +270,11 @@ func TestRemovedReplicaExportsPartialCopies(t *testing.T) {
 		c.DeleteRange(keyspace.NewPrefixSpan("g"))
 		c.StartNode(holder)
 		c.Sleep(time.Minute)
-		names, err := holder.Disk.ListDirectory(multiraft.LostWritesDirectory)
+		names, err := holder.Disk.ListDirectory(lastcopy.LostWritesDirectory)
 		if c.RequireNoError(err); len(names) != 1 || !strings.HasPrefix(names[0], "object-") {
 			t.Fatalf("the exports are %q, expected one of an object", names)
 		}
-		lines, err := vfs.ReadFile(holder.Disk, path.Join(multiraft.LostWritesDirectory, names[0]))
+		lines, err := vfs.ReadFile(holder.Disk, path.Join(lastcopy.LostWritesDirectory, names[0]))
 		if expected := `{"key_hex":"66","value_hex":"6e6577"}` + "\n"; err != nil || string(lines) != expected {
 			t.Fatalf("the export is %q (error: %v), expected %q", lines, err, expected)
 		}

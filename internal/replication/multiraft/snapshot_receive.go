@@ -15,6 +15,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/platform/admission"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
 	"github.com/curlew-grid/tierkv/internal/replication/hotlist"
+	"github.com/curlew-grid/tierkv/internal/replication/lastcopy"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
 	"github.com/curlew-grid/tierkv/internal/replication/replicarecord"
@@ -101,7 +102,7 @@ func (s *hostedReplica) receiveSnapshot(offer *raftSnapshotOffer) error {
 			break
 		} else if err := other.compareAncestors(); err != nil {
 			return err
-		} else if err := other.exportMergedReplica(false); err != nil {
+		} else if err := m.lastCopies.ExportMergedReplica(other, false); err != nil {
 			return err
 		}
 	}
@@ -133,7 +134,7 @@ func (s *hostedReplica) receiveSnapshot(offer *raftSnapshotOffer) error {
 	// A voter's snapshot removes no other member, and a backfill makes this check itself.
 	if member, _ := offer.State.Descriptor.FindReplica(offer.To); member.Role == keyspace.RoleLearner &&
 		!hot.NeedsBackfill && len(hot.References) < len(offer.Hot.References) {
-		if err := m.checkOmission(offer.State, &offer.Hot, hot.EvictedGenerations); err != nil {
+		if err := m.lastCopies.CheckOmission(offer.State, &offer.Hot, hot.EvictedGenerations); err != nil {
 			return err
 		}
 	}
@@ -267,7 +268,7 @@ func (m *Manager) checkAbsorbable(overlapped []*hostedReplica, offer *raftSnapsh
 func (s *hostedReplica) commitSnapshot(offer *raftSnapshotOffer, hot replicarecord.Hot) error {
 	m, span := s.worker.manager, offer.State.Descriptor.Span
 	for _, replaced := range s.listCopyHolders(listReplaced(m.spans.listOverlapping(span, s), offer), offer) {
-		replaced.flushUploadedMemtables()
+		lastcopy.FlushUploadedMemtables(replaced)
 	}
 	s.acquireCheckpointLock()
 	defer s.releaseCheckpointLock()
@@ -293,13 +294,14 @@ func (s *hostedReplica) commitSnapshot(offer *raftSnapshotOffer, hot replicareco
 	if offer.base != nil {
 		hot = offer.base.addTables(hot.References)
 	}
-	var removedCopies []*removedCopy
+	var removedCopies lastcopy.RemovedCopies
+	replacement := lastcopy.Replacement{State: offer.State, EvictedGenerations: offer.Hot.GetEvictedGenerations()}
 	for _, replaced := range s.listCopyHolders(absorbed, offer) {
-		removedCopies = append(removedCopies, replaced.captureRemovedCopy(offer)...)
+		removedCopies = append(removedCopies, m.lastCopies.CaptureRemovedCopy(replaced, &replacement)...)
 	}
 	job, err := s.beginInstall(offer, hot)
 	if err != nil {
-		releaseRemovedCopies(removedCopies)
+		removedCopies.Release()
 		return err
 	}
 	var removals []checkpoint.Change

@@ -91,7 +91,7 @@ func retainTables(own replicarecord.Hot, ownState *rangestate.State, offered rep
 // listUncertainSpans returns the parts of span outside deletedSpans that may have had a range deletion between the
 // states. The manifest keeps a key's range deletions only for as long as the same table covers the key.
 func listUncertainSpans(span keyspace.Span, deletedSpans []keyspace.Span, earlier, later *rangestate.State) []keyspace.Span {
-	certainSpans, isEarlierTable := slices.Clone(deletedSpans), collectTables(earlier.Manifest)
+	certainSpans, isEarlierTable := slices.Clone(deletedSpans), earlier.Manifest.CollectTables()
 	for reference := range later.Manifest.ListReferences() {
 		if isEarlierTable[reference.Table] {
 			certainSpans = append(certainSpans, reference.Span)

@@ -76,3 +76,17 @@ func (r *Hot) DropOldest(count int) (byteCount int64) {
 	r.References = r.References[:keptCount]
 	return byteCount
 }
+
+// TableCopies maps local tables to their copies in an overflow object.
+type TableCopies = map[engine.TablePosition]engine.Reference
+
+// RelocateTables switches the references to the tables of copies.
+func (r *Hot) RelocateTables(copies TableCopies) (isChanged bool) {
+	for i := range r.References {
+		source := r.References[i]
+		if copied, isFound := copies[source.GetTablePosition()]; isFound {
+			r.References, isChanged = engine.RelocateTable(r.References, source, copied)
+		}
+	}
+	return isChanged
+}

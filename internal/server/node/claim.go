@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
-	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
+	"github.com/curlew-grid/tierkv/internal/replication/lastcopy"
 	"github.com/curlew-grid/tierkv/internal/server/retirement"
 )
 
@@ -19,7 +19,7 @@ func ClaimDirectory(disk vfs.FS) error {
 	if err != nil || slices.Contains(names, claimMarker) {
 		return err
 	}
-	for _, name := range slices.Concat(retiredDirectories, []string{cacheDirectory, multiraft.LostWritesDirectory}, retirement.EntryNames) {
+	for _, name := range slices.Concat(retiredDirectories, []string{cacheDirectory, lastcopy.LostWritesDirectory}, retirement.EntryNames) {
 		// A cleaner of empty files removes the marker, but not the record of the owner.
 		if slices.Contains(names, name) && !retirement.HasOwner(disk) {
 			return fmt.Errorf("it has the entry %q, which a node would overwrite, and lacks the file %s that marks a node's data; "+

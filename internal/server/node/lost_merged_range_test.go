@@ -13,7 +13,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
-	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
+	"github.com/curlew-grid/tierkv/internal/replication/lastcopy"
 )
 
 // mergeWithoutWitness is tryMergeWithoutWitness, and requires the removal.
@@ -72,7 +72,7 @@ func TestWitnessExportsLostWritesOfMergedRange(t *testing.T) {
 func TestMergedRangeIsNotExportedWithoutRollback(t *testing.T) {
 	nodetest.Run(t, lostSplitOptions, func(c *nodetest.Cluster) {
 		mergeWithoutWitness(c, false, func() {})
-		if names, _ := c.Nodes[1].Disk.ListDirectory(multiraft.LostWritesDirectory); len(names) > 0 {
+		if names, _ := c.Nodes[1].Disk.ListDirectory(lastcopy.LostWritesDirectory); len(names) > 0 {
 			t.Errorf("the returning node has exported %q, expected nothing", names)
 		}
 		c.RequireContents()
@@ -94,7 +94,7 @@ func TestMergedRangeOfAbsentVoterExportsOnlyChangedKeys(t *testing.T) {
 				t.Fatalf("the export is %q with problem %+v, expected %q and a problem only for a file", lines, problem, expected)
 			}
 			limit := witness.GetHost().GetNodeLoad().DiskLimit
-			c.RequireNoError(witness.Disk.RemoveAll(multiraft.LostWritesDirectory))
+			c.RequireNoError(witness.Disk.RemoveAll(lastcopy.LostWritesDirectory))
 			c.WaitUntil("the export no longer counts", func() bool {
 				return !isChanged || findProblem(c, "exports_kept").Code == "" && witness.GetHost().GetNodeLoad().DiskLimit > limit
 			})

@@ -17,7 +17,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
-	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
+	"github.com/curlew-grid/tierkv/internal/replication/lastcopy"
 	"github.com/curlew-grid/tierkv/internal/server/retirement"
 	"github.com/curlew-grid/tierkv/internal/tiering"
 )
@@ -59,10 +59,10 @@ func serveWithoutWitness(c *nodetest.Cluster, lostCount int, crashDelay time.Dur
 }
 
 func readLostWrites(c *nodetest.Cluster, member *nodetest.Member) (lines string) {
-	names, err := member.Disk.ListDirectory(multiraft.LostWritesDirectory)
+	names, err := member.Disk.ListDirectory(lastcopy.LostWritesDirectory)
 	c.RequireNoError(err)
 	for _, name := range names {
-		data, err := vfs.ReadFile(member.Disk, path.Join(multiraft.LostWritesDirectory, name))
+		data, err := vfs.ReadFile(member.Disk, path.Join(lastcopy.LostWritesDirectory, name))
 		c.RequireNoError(err)
 		lines += string(data)
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
-	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
+	"github.com/curlew-grid/tierkv/internal/replication/lastcopy"
 	"github.com/curlew-grid/tierkv/internal/replication/peer"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
 )
@@ -51,8 +51,8 @@ func (n *Node) saveOutageRecord(m *member, isPending bool) error {
 // stopReplacedNode implements ownership.Options.OnFork.
 func (n *Node) stopReplacedNode(m *member, reason error) {
 	err := n.exportOutageWrites(m, reason, func() error { return nil })
-	if names, _ := n.environment.FS.ListDirectory("."); err == nil && slices.Contains(names, multiraft.LostWritesDirectory) {
-		reason = fmt.Errorf("%w. Writes that the owner may lack are in %s/ in the data directory", reason, multiraft.LostWritesDirectory)
+	if names, _ := n.environment.FS.ListDirectory("."); err == nil && slices.Contains(names, lastcopy.LostWritesDirectory) {
+		reason = fmt.Errorf("%w. Writes that the owner may lack are in %s/ in the data directory", reason, lastcopy.LostWritesDirectory)
 	}
 	n.reportFailure(errors.Join(reason, err))
 }
@@ -89,7 +89,7 @@ func (n *Node) exportOutageWrites(m *member, reason error, onExport func() error
 	_, err := m.outageWrites.replicasStarted.Wait(time.Time{})
 	if err == nil {
 		// Nothing is uploaded without the bucket.
-		err = m.ExportReplicas(false)
+		err = m.GetLastCopies().ExportReplicas(false)
 	}
 	if err == nil {
 		err = onExport()
@@ -98,7 +98,7 @@ func (n *Node) exportOutageWrites(m *member, reason error, onExport func() error
 		return fmt.Errorf("export the writes that this node acknowledged without the bucket; the next start repeats that: %w", err)
 	}
 	m.Logger.Error("this node has served without the bucket, and its cluster has continued elsewhere, so acknowledged writes may be lost; "+
-		"see \"Lost writes\" in docs/copies.md", "export", multiraft.LostWritesDirectory, "reason", reason)
+		"see \"Lost writes\" in docs/copies.md", "export", lastcopy.LostWritesDirectory, "reason", reason)
 	return n.saveOutageRecord(m, false)
 }
 
@@ -110,13 +110,13 @@ func (m *member) exportIfOverlooked(previous, next *system.State) error {
 		return nil
 	}
 	reason := fmt.Errorf("a recovery has rebuilt the system range without knowing node %d", nodeID)
-	err := m.ExportReplicas(true)
+	err := m.GetLastCopies().ExportReplicas(true)
 	if err == nil {
 		err = m.recordLostWrites(reason)
 	}
 	if err != nil {
 		return fmt.Errorf("%w, and the export of its writes failed; the next start repeats that: %w", reason, err)
 	}
-	m.Logger.Error("acknowledged writes may be lost; see \"Lost writes\" in docs/copies.md", "export", multiraft.LostWritesDirectory, "reason", reason)
+	m.Logger.Error("acknowledged writes may be lost; see \"Lost writes\" in docs/copies.md", "export", lastcopy.LostWritesDirectory, "reason", reason)
 	return nil
 }

@@ -42,7 +42,7 @@ func (m *member) recordLostWrites(proof error) error {
 	return err
 }
 
-// visitManifests implements multiraft.ColdSource.VisitManifests.
+// visitManifests implements lastcopy.ColdSource.VisitManifests.
 func (m *member) visitManifests(visit func(manifest.Manifest)) error {
 	return gc.VisitManifests(m.Router, m.Scheduler.Now().Add(manifestWalkTimeout), func(current gc.RangeManifest) { visit(current.Manifest) })
 }

@@ -163,6 +163,15 @@ func (m Manifest) ListReferences() iter.Seq[*Reference] {
 	}
 }
 
+// CollectTables returns the set of referenced tables.
+func (m Manifest) CollectTables() map[Table]bool {
+	isReferenced := map[Table]bool{}
+	for reference := range m.ListReferences() {
+		isReferenced[reference.Table] = true
+	}
+	return isReferenced
+}
+
 // CountReferences returns the number of references in all runs.
 func (m Manifest) CountReferences() int {
 	count := 0

@@ -1,4 +1,4 @@
-package multiraft
+package lastcopy
 
 import (
 	"errors"
@@ -43,10 +43,9 @@ type pendingExports struct {
 	fileMutex *sched.Mutex
 	// comparisonMutex lets one export of a merged range at a time use the free space.
 	comparisonMutex *sched.Mutex
-	// byteCount is the size of LostWritesDirectory, and countedBytes what the disk limit has counted of it.
-	byteCount, countedBytes atomic.Int64
-	// These are the disk limit if LostWritesDirectory were empty, and if it had at least one byte.
-	limitWithoutExports, limitWithExports atomic.Int64
+	// byteCount is the size of LostWritesDirectory.
+	byteCount atomic.Int64
+	limits    atomic.Pointer[DiskLimits]
 	// blockedCount is the number of obsolete replicas that wait after a failed export.
 	blockedCount atomic.Int32
 
@@ -57,68 +56,68 @@ type pendingExports struct {
 }
 
 // CompleteExports begins to add the evicted writes to the exports in LostWritesDirectory, and to all later ones.
-func (m *Manager) CompleteExports(source ColdSource) {
-	m.exports.mutex.Lock()
-	m.exports.source = &source
-	m.exports.mutex.Unlock()
-	m.measureExports()
-	if baseNames, err := m.listPendingExports(); err != nil || len(baseNames) > 0 {
-		m.startExportTask()
+func (k *Keeper) CompleteExports(source ColdSource) {
+	k.exports.mutex.Lock()
+	k.exports.source = &source
+	k.exports.mutex.Unlock()
+	k.measureExports()
+	if baseNames, err := k.listPendingExports(); err != nil || len(baseNames) > 0 {
+		k.startExportTask()
 	}
 }
 
-// HasPendingExport reports whether an export still needs objects that no range may reference.
-func (m *Manager) HasPendingExport() bool {
-	m.exports.mutex.Lock()
-	defer m.exports.mutex.Unlock()
-	return m.exports.isRunning
+// hasPendingExport reports whether an export still needs objects that no range may reference.
+func (k *Keeper) hasPendingExport() bool {
+	k.exports.mutex.Lock()
+	defer k.exports.mutex.Unlock()
+	return k.exports.isRunning
 }
 
-func (m *Manager) addPendingExport(baseName string, evicted manifest.Manifest) error {
+func (k *Keeper) addPendingExport(baseName string, evicted manifest.Manifest) error {
 	if len(evicted.Runs) == 0 {
 		return nil
 	}
-	err := m.replaceExportFile(baseName+pendingSuffix, temporarySuffix, func(output io.Writer) error {
+	err := k.replaceExportFile(baseName+pendingSuffix, temporarySuffix, func(output io.Writer) error {
 		_, err := output.Write(codec.Marshal(evicted))
 		return err
 	})
 	if err == nil {
-		m.startExportTask()
+		k.startExportTask()
 	}
 	return err
 }
 
-func (m *Manager) startExportTask() {
-	m.exports.mutex.Lock()
-	defer m.exports.mutex.Unlock()
-	if m.exports.hasNewFile = true; m.exports.source != nil && !m.exports.isRunning {
-		m.exports.isRunning = true
-		m.Scheduler.Go(m.runExportTask)
+func (k *Keeper) startExportTask() {
+	k.exports.mutex.Lock()
+	defer k.exports.mutex.Unlock()
+	if k.exports.hasNewFile = true; k.exports.source != nil && !k.exports.isRunning {
+		k.exports.isRunning = true
+		k.Scheduler.Go(k.runExportTask)
 	}
 }
 
-func (m *Manager) runExportTask() {
+func (k *Keeper) runExportTask() {
 	for {
-		m.exports.mutex.Lock()
-		isRunning, source := m.exports.hasNewFile, m.exports.source
-		m.exports.isRunning, m.exports.hasNewFile = isRunning, false
-		m.exports.mutex.Unlock()
+		k.exports.mutex.Lock()
+		isRunning, source := k.exports.hasNewFile, k.exports.source
+		k.exports.isRunning, k.exports.hasNewFile = isRunning, false
+		k.exports.mutex.Unlock()
 		if !isRunning {
 			return
 		}
 		for delay := minExportRetryDelay; ; delay = min(2*delay, maxExportRetryDelay) {
-			err := m.completePendingExports(source)
+			err := k.completePendingExports(source)
 			if err == nil {
 				break
 			}
-			m.Logger.Warn("cannot add the evicted writes to an export; retrying", "directory", LostWritesDirectory, "error", err)
-			m.Scheduler.Sleep(delay)
+			k.Logger.Warn("cannot add the evicted writes to an export; retrying", "directory", LostWritesDirectory, "error", err)
+			k.Scheduler.Sleep(delay)
 		}
 	}
 }
 
-func (m *Manager) listPendingExports() (baseNames []string, _ error) {
-	names, err := m.FS.ListDirectory(LostWritesDirectory)
+func (k *Keeper) listPendingExports() (baseNames []string, _ error) {
+	names, err := k.FS.ListDirectory(LostWritesDirectory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -130,14 +129,14 @@ func (m *Manager) listPendingExports() (baseNames []string, _ error) {
 	return baseNames, err
 }
 
-func (m *Manager) completePendingExports(source *ColdSource) error {
-	baseNames, err := m.listPendingExports()
+func (k *Keeper) completePendingExports(source *ColdSource) error {
+	baseNames, err := k.listPendingExports()
 	if err != nil || len(baseNames) == 0 {
 		return err
 	}
 	manifests, isReferenced := make([]manifest.Manifest, len(baseNames)), map[manifest.ObjectID]bool{}
 	for index, baseName := range baseNames {
-		data, err := vfs.ReadFile(m.FS, baseName+pendingSuffix)
+		data, err := vfs.ReadFile(k.FS, baseName+pendingSuffix)
 		if err == nil {
 			err = codec.Unmarshal(data, &manifests[index])
 		}
@@ -162,22 +161,22 @@ func (m *Manager) completePendingExports(source *ColdSource) error {
 				spans = append(spans, reference.Span)
 			}
 		}
-		err = m.completeExport(source, baseNames[index], manifests[index], keyspace.UserSpan.ListGaps(keyspace.UserSpan.ListGaps(spans)))
+		err = k.completeExport(source, baseNames[index], manifests[index], keyspace.UserSpan.ListGaps(keyspace.UserSpan.ListGaps(spans)))
 	}
 	return err
 }
 
 // completeExport puts the evicted writes of spans before the hot ones, so that a key's last line stays its newest.
-func (m *Manager) completeExport(source *ColdSource, baseName string, evicted manifest.Manifest, spans []keyspace.Span) error {
+func (k *Keeper) completeExport(source *ColdSource, baseName string, evicted manifest.Manifest, spans []keyspace.Span) error {
 	var damage error
 	var isLocked bool
 	defer func() {
 		if isLocked {
-			m.exports.fileMutex.Unlock()
+			k.exports.fileMutex.Unlock()
 		}
 	}()
 	writeAll := func(output io.Writer) error {
-		differences := m.newDifferenceWriter(m.newLimitedWriter(output))
+		differences := k.newDifferenceWriter(k.newLimitedWriter(output))
 		for _, span := range spans {
 			if err := visitEntries(source.OpenManifest(evicted.Clip(span)), differences.addWrite); objstore.IsDamage(err) {
 				damage = err
@@ -188,25 +187,25 @@ func (m *Manager) completeExport(source *ColdSource, baseName string, evicted ma
 		if err := differences.flushWrites(); err != nil {
 			return err
 		}
-		m.exports.fileMutex.Lock()
+		k.exports.fileMutex.Lock()
 		isLocked = true
-		return m.copyFile(baseName+writesSuffix, output)
+		return k.copyFile(baseName+writesSuffix, output)
 	}
 	if len(spans) > 0 {
-		if err := m.replaceExportFile(baseName+writesSuffix, ".evicted"+temporarySuffix, writeAll); err != nil {
+		if err := k.replaceExportFile(baseName+writesSuffix, ".evicted"+temporarySuffix, writeAll); err != nil {
 			return fmt.Errorf("rewrite %s: %w", baseName+writesSuffix, err)
 		}
 	}
 	if damage != nil {
-		m.Logger.Error("an export lacks evicted writes", "file", baseName+writesSuffix, "error", damage)
-		return m.FS.Rename(baseName+pendingSuffix, baseName+incompleteSuffix)
+		k.Logger.Error("an export lacks evicted writes", "file", baseName+writesSuffix, "error", damage)
+		return k.FS.Rename(baseName+pendingSuffix, baseName+incompleteSuffix)
 	}
-	return errors.Join(m.FS.Remove(baseName+pendingSuffix), m.FS.SyncDirectory(LostWritesDirectory))
+	return errors.Join(k.FS.Remove(baseName+pendingSuffix), k.FS.SyncDirectory(LostWritesDirectory))
 }
 
 // copyFile copies nothing if the operator has removed the file.
-func (m *Manager) copyFile(name string, output io.Writer) error {
-	file, err := m.FS.Open(name)
+func (k *Keeper) copyFile(name string, output io.Writer) error {
+	file, err := k.FS.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {

@@ -1,4 +1,4 @@
-package multiraft
+package lastcopy
 
 import (
 	"bufio"
@@ -50,53 +50,43 @@ func encodeWrite(encoder *json.Encoder, key, value []byte, isDelete bool) error 
 	return encoder.Encode(line)
 }
 
-// ExportReplicas writes the data of all user ranges to LostWritesDirectory. mayHaveUploaded is as in exportCapture.
-func (m *Manager) ExportReplicas(mayHaveUploaded bool) (err error) {
-	var replicas []*hostedReplica
-	m.visitReplicaFields(func(s *hostedReplica) { replicas = append(replicas, s) })
-	for _, s := range replicas {
-		if err == nil && s.rangeID != keyspace.SystemRangeID {
-			err = s.exportReplica(mayHaveUploaded)
+// ExportReplicas writes the data of all user ranges to LostWritesDirectory. mayHaveUploaded is as in ExportCapture.
+func (k *Keeper) ExportReplicas(mayHaveUploaded bool) error {
+	isUserRange := func(status ReplicaStatus) bool { return status.State.Descriptor.ID != keyspace.SystemRangeID }
+	for _, holder := range k.Host.SelectReplicas(isUserRange) {
+		if err := k.ExportReplica(holder, mayHaveUploaded); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
-// captureData returns nil if the replica has none. The caller releases the view.
-func (s *hostedReplica) captureData() (capture *replica.Capture) {
-	s.runWithReplica(func(r *replica.Replica) {
-		if r.GetState() != nil {
-			capture = new(r.CaptureState())
-		}
-	})
-	return capture
-}
-
-func (s *hostedReplica) exportReplica(mayHaveUploaded bool) error {
-	capture := s.captureData()
+// ExportReplica is ExportCapture for the current data of holder, if it has any.
+func (k *Keeper) ExportReplica(holder Replica, mayHaveUploaded bool) error {
+	capture := holder.CaptureData(nil)
 	if capture == nil {
 		return nil
 	}
 	defer capture.View.Release()
-	return s.worker.manager.exportCapture(capture, mayHaveUploaded)
+	return k.ExportCapture(capture, mayHaveUploaded)
 }
 
-// exportCapture exports the hot data, and ends with the log's tail, since the replica may not have learned of its commit.
+// ExportCapture exports the hot data, and ends with the log's tail, since the replica may not have learned of its commit.
 // If lost writes may have been uploaded and evicted, a later task adds those, since a snapshot must not wait for the bucket (I5).
-func (m *Manager) exportCapture(capture *replica.Capture, mayHaveUploaded bool) error {
+func (k *Keeper) ExportCapture(capture *replica.Capture, mayHaveUploaded bool) error {
 	saved, view := &capture.Checkpoint, capture.View.IncludeUnverified()
 	baseName := formatExportName(saved)
-	m.exports.fileMutex.Lock()
-	defer m.exports.fileMutex.Unlock()
+	k.exports.fileMutex.Lock()
+	defer k.exports.fileMutex.Unlock()
 	tail, err := replayTail(saved)
 	if err == nil {
-		err = m.FS.CreateDirectory(LostWritesDirectory)
+		err = k.FS.CreateDirectory(LostWritesDirectory)
 	}
 	if err == nil {
-		err = m.replaceExportFile(baseName+writesSuffix, temporarySuffix, func(output io.Writer) error { return writeHotData(&view, tail, output) })
+		err = k.replaceExportFile(baseName+writesSuffix, temporarySuffix, func(output io.Writer) error { return writeHotData(&view, tail, output) })
 	}
 	if err == nil && len(tail.deletedSpans) > 0 {
-		err = m.replaceExportFile(baseName+deletionsSuffix, temporarySuffix, func(output io.Writer) error {
+		err = k.replaceExportFile(baseName+deletionsSuffix, temporarySuffix, func(output io.Writer) error {
 			return writeDeletions(tail, output)
 		})
 	}
@@ -107,39 +97,56 @@ func (m *Manager) exportCapture(capture *replica.Capture, mayHaveUploaded bool) 
 	for _, span := range tail.deletedSpans {
 		evicted = evicted.DeleteSpan(span, false)
 	}
-	return m.addPendingExport(baseName, evicted)
+	return k.addPendingExport(baseName, evicted)
 }
 
 func formatExportName(saved *replica.Checkpoint) string {
 	return path.Join(LostWritesDirectory, fmt.Sprintf("range-%d-%d-%d", saved.RangeID, saved.Applied.Term, saved.Applied.Index))
 }
 
-// GetExportBytes returns the size of LostWritesDirectory, which counts against the disk limit.
-func (m *Manager) GetExportBytes() int64 { return m.exports.byteCount.Load() }
+// RefreshExportBytes returns the size of LostWritesDirectory, which counts against the disk limit.
+func (k *Keeper) RefreshExportBytes() int64 {
+	if k.exports.byteCount.Load() > 0 {
+		// An operator may have deleted files.
+		k.measureExports()
+	}
+	return k.exports.byteCount.Load()
+}
+
+// DiskLimits relates the disk limit to the exports.
+type DiskLimits struct {
+	// CountedBytes is the result of RefreshExportBytes that the current limit counts.
+	CountedBytes int64
+	// These are the disk limit if LostWritesDirectory were empty, and if it had at least one byte.
+	WithoutExports, WithExports int64
+}
+
+// SetDiskLimits follows each change of the disk limit.
+func (k *Keeper) SetDiskLimits(limits DiskLimits) { k.exports.limits.Store(&limits) }
 
 // measureExports keeps the last size if a file is renamed meanwhile.
-func (m *Manager) measureExports() {
-	if byteCount, err := vfs.MeasureFiles(m.FS, LostWritesDirectory); err == nil {
-		m.exports.byteCount.Store(byteCount)
+func (k *Keeper) measureExports() {
+	if byteCount, err := vfs.MeasureFiles(k.FS, LostWritesDirectory); err == nil {
+		k.exports.byteCount.Store(byteCount)
 	}
 }
 
 // replaceExportFile durably gives name the output of write, or leaves it unchanged. suffix names the temporary file.
-func (m *Manager) replaceExportFile(name, suffix string, write func(io.Writer) error) error {
+func (k *Keeper) replaceExportFile(name, suffix string, write func(io.Writer) error) error {
 	temporaryName := name + suffix
-	defer m.measureExports()
-	file, err := m.FS.Create(temporaryName)
+	defer k.measureExports()
+	file, err := k.FS.Create(temporaryName)
 	if err != nil {
 		return err
 	}
 	buffered := bufio.NewWriterSize(vfs.NewAppender(file), 64<<10)
 	if err := errors.Join(write(buffered), buffered.Flush(), file.Sync(), file.Close()); err != nil {
-		return errors.Join(err, m.FS.Remove(temporaryName))
+		return errors.Join(err, k.FS.Remove(temporaryName))
 	}
-	if err := m.FS.Rename(temporaryName, name); err != nil {
+	if err := k.FS.Rename(temporaryName, name); err != nil {
 		return err
 	}
-	return m.FS.SyncDirectory(LostWritesDirectory)
+	return k.FS.SyncDirectory(LostWritesDirectory)
 }
 
 // exportedTail is the effect of a replica's unapplied entries. It implements rangestate.Sink.

@@ -1,4 +1,4 @@
-package multiraft
+package lastcopy
 
 import (
 	"errors"
@@ -38,6 +38,7 @@ type hotVerification struct {
 
 // verificationAttempts is the history of one replica's comparisons.
 type verificationAttempts struct {
+	rangeID      keyspace.RangeID
 	failureCount int
 	nextTime     time.Time
 	// isImpossible is set if the last comparison has failed with nodeapi.ErrCannotCompare.
@@ -45,81 +46,86 @@ type verificationAttempts struct {
 }
 
 // StartHotVerification must be called once. compare takes a view with its unverified tables.
-func (m *Manager) StartHotVerification(compare func(view nodeapi.View) error) {
-	m.verification.compare = compare
-	if m.verification.requestCount.Add(-1) > 0 {
-		m.Scheduler.Go(m.runVerification)
+func (k *Keeper) StartHotVerification(compare func(view nodeapi.View) error) {
+	k.verification.compare = compare
+	if k.verification.requestCount.Add(-1) > 0 {
+		k.Scheduler.Go(k.runVerification)
 	}
 }
 
-// requestVerification follows the installation of a hot list with UnverifiedGenerations. It never blocks.
-func (m *Manager) requestVerification() {
-	if m.verification.requestCount.Add(1) == 1 {
-		m.Scheduler.Go(m.runVerification)
+// RequestVerification follows the installation of a hot list with UnverifiedGenerations. It never blocks.
+func (k *Keeper) RequestVerification() {
+	if k.verification.requestCount.Add(1) == 1 {
+		k.Scheduler.Go(k.runVerification)
 	}
 }
 
-func (m *Manager) runVerification() {
-	attempts := map[*hostedReplica]*verificationAttempts{}
-	for count := m.verification.requestCount.Load(); count > 0; count = m.verification.requestCount.Add(-count) {
-		for m.verifyDueReplicas(attempts) {
-			m.Scheduler.Sleep(m.Tuning.MaintenanceInterval / 10)
+func (k *Keeper) runVerification() {
+	attempts := map[Replica]*verificationAttempts{}
+	for count := k.verification.requestCount.Load(); count > 0; count = k.verification.requestCount.Add(-count) {
+		for k.verifyDueReplicas(attempts) {
+			k.Scheduler.Sleep(k.MaintenanceInterval / 10)
 		}
 	}
 }
 
 // verifyDueReplicas reports whether any replica was unverified. It takes the leaders first, since only they serve reads.
-func (m *Manager) verifyDueReplicas(attempts map[*hostedReplica]*verificationAttempts) bool {
-	var leaders, followers []*hostedReplica
+func (k *Keeper) verifyDueReplicas(attempts map[Replica]*verificationAttempts) bool {
+	var leaders, followers []Replica
 	var count, pendingCount, differingCount int64
 	var uncompared []keyspace.RangeID
-	m.visitReplicas(func(s *hostedReplica) {
-		hot := s.replica.GetHot()
-		if s.replica.GetState() == nil || hot.UnverifiedGenerations.CountSpans() == 0 {
-			return
+	isUnverified := func(status ReplicaStatus) bool { return status.Hot.UnverifiedGenerations.CountSpans() > 0 }
+	for _, holder := range k.Host.SelectReplicas(isUnverified) {
+		status, hasData := holder.GetStatus()
+		if !hasData || !isUnverified(status) {
+			continue
 		}
-		if count++; attempts[s] == nil {
-			attempts[s] = new(verificationAttempts)
+		count++
+		if attempts[holder] == nil {
+			attempts[holder] = &verificationAttempts{rangeID: status.State.Descriptor.ID}
 		}
-		if hot.AwaitsComparison() {
-			if uncompared = append(uncompared, s.rangeID); !attempts[s].isImpossible {
+		attempt := attempts[holder]
+		if !status.Hot.AwaitsComparison() {
+			differingCount++
+		} else {
+			uncompared = append(uncompared, attempt.rangeID)
+			if !attempt.isImpossible {
 				pendingCount++
 			}
-		} else {
-			differingCount++
 		}
 		// A backfill changes which tables the reads skip.
-		if !hasEvictedUnverified(hot) && (hot.NeedsBackfill || m.Scheduler.Now().Before(attempts[s].nextTime)) {
-			return
-		} else if s.isFollower() {
-			followers = append(followers, s)
-		} else {
-			leaders = append(leaders, s)
+		mustWait := status.Hot.NeedsBackfill || k.Scheduler.Now().Before(attempt.nextTime)
+		switch {
+		case mustWait && !hasEvictedUnverified(status.Hot):
+		case status.IsFollower:
+			followers = append(followers, holder)
+		default:
+			leaders = append(leaders, holder)
 		}
-	})
-	m.verification.replicaCount.Store(count)
-	m.verification.pendingCount.Store(pendingCount)
-	m.verification.differingCount.Store(differingCount)
-	m.setUncomparedRanges(uncompared)
+	}
+	k.verification.replicaCount.Store(count)
+	k.verification.pendingCount.Store(pendingCount)
+	k.verification.differingCount.Store(differingCount)
+	k.Host.AnnounceUncompared(uncompared)
 	due := append(leaders, followers[:min(len(followers), 4*verificationConcurrency)]...)
-	_ = sched.RunParallel(m.Scheduler, len(due), verificationConcurrency, func(index int) error {
-		s := due[index]
-		attempt, err := attempts[s], s.verifyHotTables()
+	_ = sched.RunParallel(k.Scheduler, len(due), verificationConcurrency, func(index int) error {
+		attempt := attempts[due[index]]
+		err := k.verifyHotTables(due[index])
 		attempt.isImpossible = errors.Is(err, nodeapi.ErrCannotCompare)
 		if errors.Is(err, nodeapi.ErrHotCopiesDiffer) {
-			m.Logger.Error("the replica's hot tables differ from the bucket, so reads skip them until they are evicted", "range", s.rangeID, "error", err)
-			attempt.nextTime = m.getDeadline(mismatchRetryDelay)
+			k.Logger.Error("the replica's hot tables differ from the bucket, so reads skip them until they are evicted", "range", attempt.rangeID, "error", err)
+			attempt.nextTime = k.getDeadline(mismatchRetryDelay)
 		} else if err != nil {
-			m.Logger.Debug("comparison of hot tables failed", "range", s.rangeID, "error", err)
-			attempt.nextTime = m.getDeadline(m.Tuning.MaintenanceInterval << min(attempt.failureCount, maxVerificationBackoffShift))
+			k.Logger.Debug("comparison of hot tables failed", "range", attempt.rangeID, "error", err)
+			attempt.nextTime = k.getDeadline(k.MaintenanceInterval << min(attempt.failureCount, maxVerificationBackoffShift))
 			attempt.failureCount++
 		} else {
-			*attempt = verificationAttempts{}
+			*attempt = verificationAttempts{rangeID: attempt.rangeID}
 		}
 		return nil
 	})
 	if count > 0 && len(due) == 0 {
-		m.Scheduler.Sleep(m.Tuning.MaintenanceInterval)
+		k.Scheduler.Sleep(k.MaintenanceInterval)
 	}
 	return count > 0
 }
@@ -133,46 +139,47 @@ func hasEvictedUnverified(hot replica.HotTier) bool {
 
 var errHotListChanged = errors.New("the hot list has changed during its comparison")
 
-func (s *hostedReplica) verifyHotTables() error {
-	m := s.worker.manager
-	var hot replica.HotTier
-	var loadCount uint32
-	var isEvicted bool
-	if !s.runWithReplica(func(r *replica.Replica) {
-		hot, loadCount = r.GetHot(), r.GetLoadCount()
-		isEvicted = hasEvictedUnverified(hot)
-	}) {
-		return errReplicaRemoved
-	}
-	incomplete := hot.UnverifiedGenerations
-	var difference error
-	if !isEvicted && hot.NeedsBackfill {
+func (k *Keeper) verifyHotTables(holder Replica) error {
+	status, hasData := holder.GetStatus()
+	if !hasData {
 		return errHotListChanged
-	} else if !isEvicted {
-		views, err := m.AcquireSealed([]keyspace.RangeID{s.rangeID})
-		if len(views) == 0 {
-			return errors.Join(errReplicaRemoved, err)
+	}
+	incomplete := status.Hot.UnverifiedGenerations
+	var difference error
+	if !hasEvictedUnverified(status.Hot) {
+		if status.Hot.NeedsBackfill {
+			return errHotListChanged
 		}
-		view := views[0].IncludeUnverified()
+		view, err := holder.AcquireSealed()
+		if err != nil {
+			return err
+		}
+		view = view.IncludeUnverified()
 		defer view.Release()
-		if difference = m.verification.compare(view); difference != nil && !errors.Is(difference, nodeapi.ErrHotCopiesDiffer) {
+		difference = k.verification.compare(view)
+		if difference != nil && !errors.Is(difference, nodeapi.ErrHotCopiesDiffer) {
 			return difference
 		}
 		incomplete = findUncomparedGenerations(view)
 	}
 	err := errHotListChanged
-	recordResult := func(_ *hostedReplica, record *replicarecord.Hot) bool {
-		if s.replica.GetLoadCount() != loadCount || record.NeedsBackfill != hot.NeedsBackfill {
+	holder.EditHotList(status.LoadCount, func(record *replicarecord.Hot) bool {
+		if record.NeedsBackfill != status.Hot.NeedsBackfill {
 			return false
 		}
-		if record.DiffersFromBucket, err = difference != nil, difference; difference == nil {
-			record.EvictedGenerations, record.UnverifiedGenerations = record.EvictedGenerations.RaiseAll(incomplete), deletion.Map{}
+		err = difference
+		record.DiffersFromBucket = difference != nil
+		if difference == nil {
+			record.EvictedGenerations = record.EvictedGenerations.RaiseAll(incomplete)
+			record.UnverifiedGenerations = deletion.Map{}
 		}
 		return true
-	}
-	m.waitUntil(stepTimeout, func() bool { return len(m.editHotLists([]*hostedReplica{s}, recordResult)) == 0 })
+	})
 	return err
 }
+
+// CountUnverifiedReplicas returns the number of replicas whose reads skip some of their hot tables.
+func (k *Keeper) CountUnverifiedReplicas() int64 { return k.verification.replicaCount.Load() }
 
 // findUncomparedGenerations returns the unverified generations in which a comparison cannot find a missing write: those
 // below the floors, and those of a cold table whose other writes are evicted. They must count as evicted, or a backfill

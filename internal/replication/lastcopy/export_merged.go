@@ -1,4 +1,4 @@
-package multiraft
+package lastcopy
 
 import (
 	"cmp"
@@ -8,80 +8,80 @@ import (
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
 	"github.com/curlew-grid/tierkv/internal/storage/engine"
 )
 
 var errNoDifference = errors.New("the cluster has every write of the replica")
 
-// exportMergedReplica precedes the removal of a replica whose range was merged away, so that no leader has a log to compare.
-// It may hold lost writes (I15) unless each other voter has verified its disk, which one that was rolled back never does.
-// isRemovalNext is false if a snapshot needs space before it replaces the replica.
-func (s *hostedReplica) exportMergedReplica(isRemovalNext bool) error {
-	m, state := s.worker.manager, s.getState()
-	isUnverified := func(member keyspace.Replica) bool {
-		return member.NodeID != m.NodeID && member.Role != keyspace.RoleLearner && !m.peers.HasVerifiedDisk(member.NodeID)
-	}
-	areVotersVerified := func() bool { return state == nil || !slices.ContainsFunc(state.Descriptor.Replicas, isUnverified) }
-	// A node that has just started may not have exchanged heartbeats yet.
-	if m.waitUntil(stepTimeout/2, areVotersVerified); areVotersVerified() {
+// ExportMergedReplica precedes the removal of a replica whose range was merged away, so that no leader has a log to
+// compare. It may hold lost writes (I15) unless each other voter has verified its disk, which one that was rolled back
+// never does. isRemovalNext is false if a snapshot needs space before it replaces the replica.
+func (k *Keeper) ExportMergedReplica(holder Replica, isRemovalNext bool) error {
+	status, hasData := holder.GetStatus()
+	if !hasData {
 		return nil
 	}
-	err := s.exportDifferences(false, false)
+	isUnverified := func(member keyspace.Replica) bool {
+		return member.NodeID != k.NodeID && member.Role != keyspace.RoleLearner && !k.Host.HasVerifiedDisk(member.NodeID)
+	}
+	areVotersVerified := func() bool { return !slices.ContainsFunc(status.State.Descriptor.Replicas, isUnverified) }
+	// A node that has just started may not have exchanged heartbeats yet.
+	if sched.WaitUntil(k.Scheduler, callTimeout/2, areVotersVerified) {
+		return nil
+	}
+	err := k.exportDifferences(holder, false, false)
 	if errors.Is(err, errExportTooLarge) {
 		// That takes about the space which the replica's removal frees.
-		err = s.exportDifferences(true, isRemovalNext)
+		err = k.exportDifferences(holder, true, isRemovalNext)
 	}
 	if err != nil {
-		m.exports.blockedCount.Add(1)
-		defer m.exports.blockedCount.Add(-1)
-		m.Logger.Warn("keeping the replica of a merged range, which may hold lost writes", "range", s.rangeID, "error", err)
-		m.Scheduler.Sleep(maxExportRetryDelay)
+		k.exports.blockedCount.Add(1)
+		defer k.exports.blockedCount.Add(-1)
+		k.Logger.Warn("keeping the replica of a merged range, which may hold lost writes", "range", status.State.Descriptor.ID, "error", err)
+		k.Scheduler.Sleep(maxExportRetryDelay)
 	}
 	return err
 }
 
-// HasBlockedExport reports whether an obsolete replica stays because its export has failed. It can block a new replica.
-func (m *Manager) HasBlockedExport() bool { return m.exports.blockedCount.Load() > 0 }
-
 // exportDifferences exports the newest hot write of each key, unless the cluster has its effect. Without a loss, that
 // leaves only the keys that were changed since, and usually no file.
-func (s *hostedReplica) exportDifferences(isCompressed, mayUseReplicaSpace bool) error {
-	m := s.worker.manager
-	m.exports.comparisonMutex.Lock()
-	defer m.exports.comparisonMutex.Unlock()
-	capture := s.captureData()
+func (k *Keeper) exportDifferences(holder Replica, isCompressed, mayUseReplicaSpace bool) error {
+	k.exports.comparisonMutex.Lock()
+	defer k.exports.comparisonMutex.Unlock()
+	capture := holder.CaptureData(nil)
 	if capture == nil {
 		return nil
 	}
 	defer capture.View.Release()
 	tail, err := replayTail(&capture.Checkpoint)
 	if err == nil {
-		err = m.FS.CreateDirectory(LostWritesDirectory)
+		err = k.FS.CreateDirectory(LostWritesDirectory)
 	}
 	if err != nil {
 		return err
 	}
 	view, name := capture.View.IncludeUnverified(), formatExportName(&capture.Checkpoint)+"-merged"+writesSuffix
-	limited := m.newLimitedWriter(nil)
+	limited := k.newLimitedWriter(nil)
 	if isCompressed {
 		name += ".gz"
 	}
 	if mayUseReplicaSpace {
 		var localBytes int64
-		s.runWithReplica(func(r *replica.Replica) {
-			localBytes = engine.SumLocalBytes(r.GetHot().Version.GetReferences()) + r.GetMemtableBytes()
-		})
-		defer m.extendForRemoval(limited, localBytes)()
+		if status, hasData := holder.GetStatus(); hasData {
+			localBytes = engine.SumLocalBytes(status.Hot.Version.GetReferences()) + status.MemtableBytes
+		}
+		defer k.extendForRemoval(limited, localBytes)()
 	}
-	err = m.replaceExportFile(name, temporarySuffix, func(output io.Writer) error {
+	err = k.replaceExportFile(name, temporarySuffix, func(output io.Writer) error {
 		limited.output, output = output, limited
 		finishOutput := func() error { return nil }
 		if isCompressed {
 			compressor := gzip.NewWriter(output)
 			output, finishOutput = compressor, compressor.Close
 		}
-		differences := m.newDifferenceWriter(output)
+		differences := k.newDifferenceWriter(output)
 		err := cmp.Or(visitNewestWrites(&view, tail, differences.addWrite), differences.flushWrites(), finishOutput())
 		if err == nil && differences.lineCount == 0 {
 			return errNoDifference
@@ -91,7 +91,7 @@ func (s *hostedReplica) exportDifferences(isCompressed, mayUseReplicaSpace bool)
 	if errors.Is(err, errNoDifference) {
 		return nil
 	} else if err == nil {
-		m.Logger.Warn("exported the changed keys of a merged range, since a former voter has not excluded a rollback of its disk", "file", name)
+		k.Logger.Warn("exported the changed keys of a merged range, since a former voter has not excluded a rollback of its disk", "file", name)
 	}
 	return err
 }

@@ -1,4 +1,4 @@
-package multiraft
+package lastcopy
 
 import (
 	"bytes"
@@ -24,7 +24,7 @@ var errExportTooLarge = errors.New("the export does not fit below the disk limit
 
 // differenceWriter exports the writes whose effect the cluster lacks.
 type differenceWriter struct {
-	manager    *Manager
+	keeper     *Keeper
 	output     io.Writer
 	batch      []tailWrite
 	batchBytes int
@@ -33,8 +33,8 @@ type differenceWriter struct {
 	lineCount     int
 }
 
-func (m *Manager) newDifferenceWriter(output io.Writer) *differenceWriter {
-	return &differenceWriter{manager: m, output: output}
+func (k *Keeper) newDifferenceWriter(output io.Writer) *differenceWriter {
+	return &differenceWriter{keeper: k, output: output}
 }
 
 func (w *differenceWriter) addWrite(key, value []byte, isDelete bool) error {
@@ -46,14 +46,14 @@ func (w *differenceWriter) addWrite(key, value []byte, isDelete bool) error {
 }
 
 func (w *differenceWriter) flushWrites() error {
-	m, batch := w.manager, w.batch
+	k, batch := w.keeper, w.batch
 	w.batch, w.batchBytes = nil, 0
 	isPresent := make([]bool, len(batch))
 	if !w.hasFailedRead {
-		deadline := m.getDeadline(comparisonTimeout)
-		w.hasFailedRead = sched.RunParallel(m.Scheduler, len(batch), len(batch), func(index int) error {
+		deadline := k.getDeadline(comparisonTimeout)
+		w.hasFailedRead = sched.RunParallel(k.Scheduler, len(batch), len(batch), func(index int) error {
 			write := batch[index]
-			response := m.Router.Execute(kv.Request{Kind: kv.KindGet, Key: write.key}, deadline)
+			response := k.Router.Execute(kv.Request{Kind: kv.KindGet, Key: write.key}, deadline)
 			if response.Status == kv.StatusNotFound {
 				isPresent[index] = write.isDelete
 				return nil
@@ -81,23 +81,23 @@ type limitedWriter struct {
 	remainingBytes int64
 }
 
-func (m *Manager) newLimitedWriter(output io.Writer) *limitedWriter {
+func (k *Keeper) newLimitedWriter(output io.Writer) *limitedWriter {
 	// The limit reflects the latest exports only after its next refresh.
-	uncountedBytes := max(m.GetExportBytes()-m.exports.countedBytes.Load(), 0)
-	load := m.GetNodeLoad()
-	return &limitedWriter{output: output, remainingBytes: (load.DiskLimit - load.DiskBytes - uncountedBytes) / 2}
+	uncountedBytes := max(k.exports.byteCount.Load()-k.exports.limits.Load().CountedBytes, 0)
+	freeBytes := k.Disk.GetLimit() - k.Host.GetAllocatedBytes() - uncountedBytes
+	return &limitedWriter{output: output, remainingBytes: freeBytes / 2}
 }
 
 // extendForRemoval lets the export also take the freedBytes that its replica's removal will free, as far as the disk
 // has room for both. The caller calls release once the file is complete or removed.
-func (m *Manager) extendForRemoval(w *limitedWriter, freedBytes int64) (release func()) {
+func (k *Keeper) extendForRemoval(w *limitedWriter, freedBytes int64) (release func()) {
 	// The reservation must start from a limit that counts all earlier exports.
-	_, _ = m.refreshDiskLimit()
-	reservedBytes := m.disk.ReserveReplacement(w.remainingBytes + freedBytes)
+	k.Host.RefreshDiskLimit()
+	reservedBytes := k.Disk.ReserveReplacement(w.remainingBytes + freedBytes)
 	w.remainingBytes = max(w.remainingBytes, reservedBytes)
 	return func() {
-		_, _ = m.refreshDiskLimit()
-		m.disk.ReleaseSpace(reservedBytes)
+		k.Host.RefreshDiskLimit()
+		k.Disk.ReleaseSpace(reservedBytes)
 	}
 }
 

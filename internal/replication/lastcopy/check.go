@@ -1,4 +1,4 @@
-package multiraft
+package lastcopy
 
 import (
 	"slices"
@@ -48,10 +48,10 @@ type damageReport struct {
 }
 
 // queryHeldGenerations returns those of the range's replica on each node, or none if the node does not answer.
-func (m *Manager) queryHeldGenerations(rangeID keyspace.RangeID, nodeIDs []keyspace.NodeID) []heldGenerations {
-	held, deadline := make([]heldGenerations, len(nodeIDs)), m.getDeadline(stepTimeout/2)
-	_ = sched.RunParallel(m.Scheduler, len(nodeIDs), len(nodeIDs), func(index int) error {
-		if generations, err := router.CallNode(m.Router, getHeldGenerationsMethod, nodeIDs[index], rangeID, deadline); err == nil {
+func (k *Keeper) queryHeldGenerations(rangeID keyspace.RangeID, nodeIDs []keyspace.NodeID) []heldGenerations {
+	held, deadline := make([]heldGenerations, len(nodeIDs)), k.getDeadline(callTimeout/2)
+	_ = sched.RunParallel(k.Scheduler, len(nodeIDs), len(nodeIDs), func(index int) error {
+		if generations, err := router.CallNode(k.Router, getHeldGenerationsMethod, nodeIDs[index], rangeID, deadline); err == nil {
 			held[index] = generations
 		}
 		return nil
@@ -79,15 +79,15 @@ func (c hotCopies) selectLastCopies(references []manifest.Reference, remaining [
 }
 
 // startCopyCheck asks the guard, on a new task, whether copies may be dropped as far as lastCopies are concerned.
-func (m *Manager) startCopyCheck(cause nodeapi.EvictionCause, copies hotCopies, lastCopies []manifest.Run) *sched.Future[copyCheckResult] {
-	future := sched.NewFuture[copyCheckResult](m.Scheduler)
-	if len(lastCopies) == 0 || m.evictionGuard == nil {
+func (k *Keeper) startCopyCheck(cause nodeapi.EvictionCause, copies hotCopies, lastCopies []manifest.Run) *sched.Future[copyCheckResult] {
+	future := sched.NewFuture[copyCheckResult](k.Scheduler)
+	if len(lastCopies) == 0 || k.guard == nil {
 		future.Resolve(copyCheckResult{}, nil)
 		return future
 	}
-	m.Scheduler.Go(func() {
+	k.Scheduler.Go(func() {
 		var result copyCheckResult
-		result.verdict = m.evictionGuard(cause, []nodeapi.Eviction{{
+		result.verdict = k.guard(cause, []nodeapi.Eviction{{
 			State:  &rangestate.State{Descriptor: keyspace.Descriptor{Span: copies.span}, Manifest: manifest.Manifest{Runs: lastCopies}},
 			Before: copies.evicted, After: allGenerations, References: copies.tables,
 			OnDamage: func(reference *manifest.Reference) { result.damaged = append(result.damaged, *reference) },
@@ -97,25 +97,33 @@ func (m *Manager) startCopyCheck(cause nodeapi.EvictionCause, copies hotCopies, 
 	return future
 }
 
-func (m *Manager) getObjectName(reference *manifest.Reference) string {
+func (k *Keeper) getObjectName(reference *manifest.Reference) string {
 	id := reference.Table.Object
-	return id.GetName(m.System.GetSystemState().GetObjectCluster(id.GCEpoch))
+	return id.GetName(k.Host.GetSystemState().GetObjectCluster(id.GCEpoch))
 }
 
-func (m *Manager) reportDamage(rangeID keyspace.RangeID, damaged *manifest.Reference) {
-	m.damageReport.Store(&damageReport{rangeID, m.getObjectName(damaged), m.Scheduler.Now()})
+func (k *Keeper) reportDamage(rangeID keyspace.RangeID, damaged *manifest.Reference) {
+	k.damageReport.Store(&damageReport{rangeID, k.getObjectName(damaged), k.Scheduler.Now()})
 }
 
-func (m *Manager) clearDamageReport(rangeID keyspace.RangeID) {
-	if report := m.damageReport.Load(); report != nil && report.rangeID == rangeID {
-		m.damageReport.CompareAndSwap(report, nil)
+func (k *Keeper) clearDamageReport(rangeID keyspace.RangeID) {
+	if report := k.damageReport.Load(); report != nil && report.rangeID == rangeID {
+		k.damageReport.CompareAndSwap(report, nil)
 	}
 }
 
 // getUnrebuiltObject returns the value of nodeapi.NodeLoad.UnrebuiltObject.
-func (m *Manager) getUnrebuiltObject() string {
-	if report := m.damageReport.Load(); report != nil && m.Scheduler.Now().Sub(report.time).Abs() < damageReportLifetime {
+func (k *Keeper) getUnrebuiltObject() string {
+	if report := k.damageReport.Load(); report != nil && k.Scheduler.Now().Sub(report.time).Abs() < damageReportLifetime {
 		return report.objectName
 	}
 	return ""
+}
+
+// JudgeEvictions returns the verdict on each eviction.
+func (k *Keeper) JudgeEvictions(cause nodeapi.EvictionCause, evictions []nodeapi.Eviction) []nodeapi.EvictionVerdict {
+	if k.guard == nil {
+		return make([]nodeapi.EvictionVerdict, len(evictions))
+	}
+	return k.guard(cause, evictions)
 }

@@ -1,9 +1,8 @@
-package multiraft
+package lastcopy
 
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,11 +10,8 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/codec"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
-	"github.com/curlew-grid/tierkv/internal/platform/admission"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
-	"github.com/curlew-grid/tierkv/internal/platform/vfs"
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
-	"github.com/curlew-grid/tierkv/internal/replication/hotlist"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
 	"github.com/curlew-grid/tierkv/internal/replication/replicarecord"
@@ -85,17 +81,18 @@ func (d *detachedCopies) listCopies() []*detachedCopy {
 	})
 }
 
-// detachCopy durably stores a copy of a replica. It shares the replica's tables, and omits those that are uploaded
+// DetachCopy durably stores a copy of a replica. It shares the replica's tables, and omits those that are uploaded
 // and the log after lastIndex.
-func (m *Manager) detachCopy(rangeID keyspace.RangeID, lastIndex keyspace.LogIndex) error {
-	m.detached.mutex.Lock()
-	defer m.detached.mutex.Unlock()
-	capture, isFound := m.CaptureReplica(rangeID)
-	if !isFound {
+func (k *Keeper) DetachCopy(holder Replica, lastIndex keyspace.LogIndex) error {
+	k.detached.mutex.Lock()
+	defer k.detached.mutex.Unlock()
+	capture := holder.CaptureData(nil)
+	if capture == nil {
 		return nil
 	}
 	defer capture.View.Release()
 	saved := &capture.Checkpoint
+	rangeID := saved.RangeID
 	key := fmt.Sprintf("%s%d-%d", detachedPrefix, rangeID, saved.State.Descriptor.Epoch)
 	entries := saved.Entries
 	if count := slices.IndexFunc(entries, func(entry consensus.Entry) bool { return entry.Index > lastIndex }); count >= 0 {
@@ -104,137 +101,93 @@ func (m *Manager) detachCopy(rangeID keyspace.RangeID, lastIndex keyspace.LogInd
 	record := detachedRecord{
 		State: saved.State, Applied: saved.Applied, Deduplication: saved.Deduplication, Entries: consensus.AppendEntries(nil, entries),
 	}
-	previous := m.detached.byKey[key]
+	previous := k.detached.byKey[key]
 	if previous != nil && previous.Applied == record.Applied && bytes.Equal(previous.Entries, record.Entries) {
 		return nil
 	}
-	source, err := m.newSnapshotSource(capture.View, m.Admission.NewPacer(admission.Flush))
-	if err != nil {
-		return err
-	}
-	record.Hot = replicarecord.Hot{References: source.references, EvictedGenerations: capture.View.EvictedGenerations, Deletions: capture.View.Hot.GetDeletions()}
-	record.Hot.DropOldest(hotlist.CountEvictable(record.Hot.References, saved.State))
-	closeFile, err := m.storeMemoryTables(record.Hot.References, source.memoryTables)
+	hot, closeFile, err := k.Host.StorePendingTables(capture.View)
 	if err != nil {
 		return fmt.Errorf("store a copy of range %d: %w", rangeID, err)
 	}
 	defer closeFile()
+	record.Hot = hot
 	detached, err := newDetachedCopy(record)
 	if err != nil {
 		return err
 	}
-	detached.version = m.engine.NewVersion(record.Hot.References)
-	m.commitCheckpoints(nil, checkpoint.Change{Key: key, Value: codec.Marshal(&record)})
-	if m.detached.byKey[key] = detached; previous != nil {
+	detached.version = k.engine.NewVersion(record.Hot.References)
+	k.Host.CommitRecords(checkpoint.Change{Key: key, Value: codec.Marshal(&record)})
+	if k.detached.byKey[key] = detached; previous != nil {
 		previous.version.Release()
 	} else {
-		m.startDetachedRemoval(key, saved.State.Descriptor.Span)
+		k.startDetachedRemoval(key, saved.State.Descriptor.Span)
 	}
-	m.Logger.Info("keeping a copy of a replica that missed a split until majorities serve its keys", "range", rangeID, "span", saved.State.Descriptor.Span)
+	k.Logger.Info("keeping a copy of a replica that missed a split until majorities serve its keys", "range", rangeID, "span", saved.State.Descriptor.Span)
 	return nil
 }
 
-// storeMemoryTables stores tables, in the bucket if the disk is full, and updates the first of references, which describe them.
-// The caller calls closeFile once a version holds them.
-func (m *Manager) storeMemoryTables(references []engine.Reference, tables [][]byte) (closeFile func(), err error) {
-	sources := slices.Clone(references[:min(len(tables), len(references))])
-	if len(sources) == 0 {
-		return func() {}, nil
-	}
-	importTables := func(writer tableImporter) (err error) {
-		for i := 0; i < len(sources) && err == nil; i++ {
-			references[i], err = writer.ImportTable(sources[i], bytes.NewReader(tables[i]))
-		}
-		if err == nil {
-			err = writer.Finish()
-		}
-		if closeFile = writer.Close; err != nil {
-			writer.Close()
-		}
-		return err
-	}
-	writer, err := m.engine.NewFileWriter()
-	if err == nil {
-		err = importTables(writer)
-	}
-	if errors.Is(m.checkTableWrite("store a detached copy", err), vfs.ErrNoSpace) {
-		err = importTables(m.engine.NewOverflowWriter())
-	}
-	return closeFile, err
-}
-
 // startDetachedRemoval removes the copy with the given key once majorities serve all of its span.
-func (m *Manager) startDetachedRemoval(key string, span keyspace.Span) {
-	m.Scheduler.Go(func() {
-		for isServed := false; !isServed; isServed = m.checkServed(span) == nil {
-			m.Scheduler.Sleep(m.Tuning.MaintenanceInterval)
-			if err := m.moveDetachedTables(key); err != nil {
-				m.Logger.Warn("cannot move the tables of a detached copy to the bucket", "error", err)
+func (k *Keeper) startDetachedRemoval(key string, span keyspace.Span) {
+	k.Scheduler.Go(func() {
+		for isServed := false; !isServed; isServed = k.CheckServed(span) == nil {
+			k.Scheduler.Sleep(k.MaintenanceInterval)
+			if err := k.moveDetachedTables(key); err != nil {
+				k.Logger.Warn("cannot move the tables of a detached copy to the bucket", "error", err)
 			}
 		}
-		m.detached.mutex.Lock()
-		defer m.detached.mutex.Unlock()
-		m.commitCheckpoints(nil, checkpoint.Change{Key: key})
-		m.detached.byKey[key].version.Release()
-		delete(m.detached.byKey, key)
+		k.detached.mutex.Lock()
+		defer k.detached.mutex.Unlock()
+		k.Host.CommitRecords(checkpoint.Change{Key: key})
+		k.detached.byKey[key].version.Release()
+		delete(k.detached.byKey, key)
 	})
 }
 
 // moveDetachedTables moves a copy's tables to the bucket while the disk is at its limit. No upload frees them, and the
 // range that displaced the copy needs this node's space for its writes.
-func (m *Manager) moveDetachedTables(key string) error {
-	for m.disk.GetState() >= diskbudget.AtLimit {
-		moves := m.selectDetachedMoves(key)
-		if len(moves) == 0 {
-			break
-		}
-		if err := m.moveTablesToOverflow(moves, func(copies tableCopies) { m.relocateDetachedTables(key, copies) }); err != nil {
+func (k *Keeper) moveDetachedTables(key string) error {
+	for k.Disk.GetState() >= diskbudget.AtLimit {
+		k.detached.mutex.Lock()
+		version := k.detached.byKey[key].version.Acquire()
+		k.detached.mutex.Unlock()
+		hasMoved, err := k.Host.MoveTablesToOverflow(version, func(copies replicarecord.TableCopies) {
+			k.relocateDetachedTables(key, copies)
+		})
+		version.Release()
+		if err != nil || !hasMoved {
 			return err
 		}
 	}
 	return nil
 }
 
-func (m *Manager) selectDetachedMoves(key string) (moves []tableMove) {
-	m.detached.mutex.Lock()
-	defer m.detached.mutex.Unlock()
-	detached, remainingBytes := m.detached.byKey[key], m.getOverflowMoveSize()
-	for _, reference := range detached.Hot.References {
-		isSelected := slices.ContainsFunc(moves, func(move tableMove) bool { return move.source.GetTablePosition() == reference.GetTablePosition() })
-		if remainingBytes > 0 && !reference.File.IsOverflow() && !isSelected {
-			moves, remainingBytes = append(moves, tableMove{source: reference, version: detached.version.Acquire()}), remainingBytes-reference.Info.Size
-		}
-	}
-	return moves
-}
-
-func (m *Manager) relocateDetachedTables(key string, copies tableCopies) {
-	m.detached.mutex.Lock()
-	defer m.detached.mutex.Unlock()
-	detached := m.detached.byKey[key]
-	if !relocateTables(&detached.Hot, copies) {
+func (k *Keeper) relocateDetachedTables(key string, copies replicarecord.TableCopies) {
+	k.detached.mutex.Lock()
+	defer k.detached.mutex.Unlock()
+	detached := k.detached.byKey[key]
+	if !detached.Hot.RelocateTables(copies) {
 		return
 	}
 	previous := detached.version
-	detached.version = m.engine.NewVersion(detached.Hot.References)
-	m.commitCheckpoints(nil, checkpoint.Change{Key: key, Value: codec.Marshal(&detached.detachedRecord)})
+	detached.version = k.engine.NewVersion(detached.Hot.References)
+	k.Host.CommitRecords(checkpoint.Change{Key: key, Value: codec.Marshal(&detached.detachedRecord)})
 	previous.Release()
 }
 
 // resumeDetachedRemovals calls startDetachedRemoval for the copies of an earlier process.
-func (m *Manager) resumeDetachedRemovals() {
-	m.detached.mutex.Lock()
-	defer m.detached.mutex.Unlock()
-	for _, key := range slices.Sorted(maps.Keys(m.detached.byKey)) {
-		m.startDetachedRemoval(key, m.detached.byKey[key].State.Descriptor.Span)
+func (k *Keeper) resumeDetachedRemovals() {
+	k.detached.mutex.Lock()
+	defer k.detached.mutex.Unlock()
+	for _, key := range slices.Sorted(maps.Keys(k.detached.byKey)) {
+		k.startDetachedRemoval(key, k.detached.byKey[key].State.Descriptor.Span)
 	}
 }
 
-// CaptureDetachedCopies implements recovery.Replicas.
-func (m *Manager) CaptureDetachedCopies(span keyspace.Span) (captures []replica.Capture) {
-	m.detached.mutex.Lock()
-	defer m.detached.mutex.Unlock()
-	for _, detached := range m.detached.listCopies() {
+// CaptureDetachedCopies is the method of recovery.Replicas.
+func (k *Keeper) CaptureDetachedCopies(span keyspace.Span) (captures []replica.Capture) {
+	k.detached.mutex.Lock()
+	defer k.detached.mutex.Unlock()
+	for _, detached := range k.detached.listCopies() {
 		if state := detached.State; state.Descriptor.Span.Overlaps(span) {
 			record := detached.Hot
 			record.DistrustEarlierRelease(state)

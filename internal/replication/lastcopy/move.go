@@ -1,0 +1,110 @@
+package lastcopy
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/replication/hotlist"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replication/replicarecord"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/storage/deletion"
+)
+
+// A move that drops hot copies is an eviction, so the objects are checked first, and rebuilt if they are damaged (I15).
+
+var (
+	// getHeldGenerationsMethod returns the uploaded generations of a range that the callee's replica has usable copies of.
+	getHeldGenerationsMethod = kv.Method[keyspace.RangeID, heldGenerations]{Name: "node.get_held_generations", IsReadOnly: true}
+	// mustDelayRemovalMethod reports whether the callee has the last hot copies of an object that has not passed its check yet.
+	mustDelayRemovalMethod = kv.Method[removalCheck, bool]{Name: "node.must_delay_removal", IsReadOnly: true}
+
+	allGenerations = deletion.Map{}.RaiseSpan(keyspace.Span{}, math.MaxUint64)
+)
+
+type removalCheck struct {
+	RangeID keyspace.RangeID `cbor:"1,keyasint"`
+	// RemainingIDs are the nodes of the range after the move.
+	RemainingIDs []keyspace.NodeID `cbor:"2,keyasint"`
+}
+
+// CheckOmission covers the uploaded tables that a new replica has no room for, since their sender may be removed next.
+// It waits for the checks only while the bucket works, so that a repair continues in an outage.
+func (k *Keeper) CheckOmission(state *rangestate.State, offered *replicarecord.Hot, evictedAfter deletion.Map) error {
+	if offered.DiffersFromBucket {
+		return nil
+	}
+	cause := nodeapi.EvictionByRequest
+	if k.IsBucketHealthy != nil && k.IsBucketHealthy() {
+		cause = nodeapi.EvictionByAge
+	}
+	eviction := nodeapi.Eviction{State: state, Before: offered.EvictedGenerations, After: evictedAfter}
+	if k.JudgeEvictions(cause, []nodeapi.Eviction{eviction})[0] == nodeapi.EvictionAllowed {
+		return nil
+	}
+	return fmt.Errorf("node %d has no room for the uploaded tables of range %d, "+
+		"whose objects are not checked or rebuilt yet", k.NodeID, state.Descriptor.ID)
+}
+
+func (k *Keeper) getHeldGenerations(rangeID keyspace.RangeID) (heldGenerations, error) {
+	status, isUsable := k.findUsableCopies(rangeID)
+	if !isUsable {
+		return heldGenerations{}, nil
+	}
+	return heldGenerations{Evicted: status.Hot.EvictedGenerations, Uploaded: hotlist.GetUploadedGenerations(status.State)}, nil
+}
+
+// findUsableCopies returns the status of the range's local replica if a rebuild may read its tables.
+func (k *Keeper) findUsableCopies(rangeID keyspace.RangeID) (ReplicaStatus, bool) {
+	holder, isFound := k.Host.FindReplica(rangeID)
+	if !isFound {
+		return ReplicaStatus{}, false
+	}
+	status, hasData := holder.GetStatus()
+	return status, hasData && !status.IsDamaged && !status.Hot.DiffersFromBucket
+}
+
+func (k *Keeper) mustDelayRemoval(request removalCheck) (bool, error) {
+	if holder, isFound := k.Host.FindReplica(request.RangeID); isFound {
+		FlushUploadedMemtables(holder)
+	}
+	status, isUsable := k.findUsableCopies(request.RangeID)
+	if !isUsable {
+		return false, nil
+	}
+	state := status.State
+	copies := hotCopies{
+		span: state.Descriptor.Span, tables: listUploadedTables(status.Hot.Version, state),
+		evicted: status.Hot.EvictedGenerations, floors: state.GenerationFloors,
+	}
+	liveIDs := slices.DeleteFunc(request.RemainingIDs, func(nodeID keyspace.NodeID) bool { return !k.Host.IsNodeAlive(nodeID) })
+	lastCopies := copies.selectLastCopies(slices.Concat(state.Manifest.Runs...), k.queryHeldGenerations(request.RangeID, liveIDs))
+	// This waits out an outage too, in which these are the only readable copies. The guard keeps the results of its reads for the next call.
+	result, err := k.startCopyCheck(nodeapi.EvictionByAge, copies, lastCopies).Wait(k.getDeadline(callTimeout))
+	mustDelay := err != nil || result.verdict != nodeapi.EvictionAllowed
+	if len(result.damaged) > 0 {
+		k.reportDamage(request.RangeID, &result.damaged[0])
+	} else if !mustDelay {
+		k.clearDamageReport(request.RangeID)
+	}
+	return mustDelay, nil
+}
+
+// CheckOutgoingCopies fails while an outgoing voter of joint must stay, since only a member serves its copies.
+// One that does not answer delays no move, and makes the check with its removed copy.
+func (k *Keeper) CheckOutgoingCopies(joint *keyspace.Descriptor, remainingIDs []keyspace.NodeID) error {
+	for _, member := range joint.Replicas {
+		if member.Role != keyspace.RoleOutgoing || !k.Host.IsNodeAlive(member.NodeID) {
+			continue
+		}
+		request := removalCheck{joint.ID, remainingIDs}
+		if mustDelay, _ := router.CallNode(k.Router, mustDelayRemovalMethod, member.NodeID, request, k.getDeadline(2*callTimeout)); mustDelay {
+			return kv.NewError(kv.StatusRetry, "node %d has the last hot copies of objects of range %d that are not checked or rebuilt yet; `tierkv status` names any that is damaged", member.NodeID, joint.ID)
+		}
+	}
+	return nil
+}
