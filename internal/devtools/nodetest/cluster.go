@@ -103,7 +103,7 @@ type Member struct {
 	// volatile is the machine's memory. It is nil after a reboot.
 	volatile *vfs.Memory
 	process  *sched.Process
-	streams  []router.Stream
+	streams  []*countedStream
 	links    map[*Member]*link
 }
 
@@ -219,6 +219,15 @@ func (c *Cluster) KillNode(member *Member) {
 
 // PauseNode stops a node's tasks until it is killed or resumed, so that its calls go unanswered.
 func (c *Cluster) PauseNode(member *Member) { member.process.Pause() }
+
+// FreezeNode is PauseNode until the node is killed, and also silences its open streams. The node's end of a stream runs
+// in the cluster's process, so under PauseNode it keeps sending heartbeats, and no client sees a stall.
+func (c *Cluster) FreezeNode(member *Member) {
+	c.PauseNode(member)
+	for _, stream := range member.streams {
+		stream.isFrozen = true
+	}
+}
 
 // ResumeNode ends a pause.
 func (c *Cluster) ResumeNode(member *Member) { member.process.Resume() }

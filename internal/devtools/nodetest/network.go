@@ -102,6 +102,8 @@ type countedStream struct {
 	// link is nil for a client. A stream that has lost a frame to a cut stays silent.
 	link     *link
 	isSilent bool
+	// isFrozen is set by Cluster.FreezeNode.
+	isFrozen bool
 	sleep    func(time.Duration)
 }
 
@@ -118,6 +120,9 @@ func (s *countedStream) Send(frame []byte) error {
 
 func (s *countedStream) Receive() ([]byte, error) {
 	frame, err := s.Stream.Receive()
+	for s.isFrozen && err == nil {
+		frame, err = s.Stream.Receive()
+	}
 	if s.link != nil && s.link.ResponseBytesPerSecond != 0 {
 		s.sleep(time.Duration(len(frame)) * time.Second / time.Duration(s.link.ResponseBytesPerSecond))
 	}

@@ -115,7 +115,7 @@ func TestFollowersReadForThemselvesIfLeaderStallsInUrgentCheck(t *testing.T) {
 		c.Sleep(time.Minute)
 		corruptTable(c, stored)
 		hooks.beforeGet = func(string) {
-			c.Go(func() { c.PauseNode(leader) })
+			c.Go(func() { c.FreezeNode(leader) })
 			c.Sleep(time.Hour)
 		}
 		// One value takes the disks from below the first eviction to an urgent one.
