@@ -18,7 +18,7 @@ func newRetentionCommand() *cobra.Command {
 	set := newRuleChangeCommand(&cobra.Command{
 		Use:   "set (--prefix P | --all-keys) DURATION",
 		Short: "Remove the keys under a prefix once their last write is DURATION old",
-		Long: `Remove the keys under a prefix once their last write is DURATION old, such as 12h or 365d.
+		Long: `Remove the keys under a prefix once their last write is DURATION old, such as 12h, 365d or 7y.
 The rule with the longest prefix governs a key, so set exceptions first; "forever" exempts a prefix.
 The command prints what the rule removes at once. Check that with --dry-run.`,
 		Example: `  tierkv retention set --prefix m/0042/ forever

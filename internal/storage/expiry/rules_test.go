@@ -48,8 +48,16 @@ func TestInvalidRulesAreRefused(t *testing.T) {
 	}
 }
 
+func TestYearsIncludeEveryLeapDay(t *testing.T) {
+	for text, expected := range map[string]Duration{"1y": 366 * day, "4y": 1461 * day, "7y": 2557 * day, "0y": 0, "1.5y": 0, "300y": 0} {
+		if duration, err := ParseDuration(text); duration != expected || (err != nil) != (expected == 0) {
+			t.Errorf("ParseDuration(%q) = %s, %v, expected %s", text, duration, err, expected)
+		}
+	}
+}
+
 func FuzzParseDuration(f *testing.F) {
-	for _, text := range []string{"365d", "0d", "-1d", "999999d", "1.5d", "12h", "0", "10ms", "forever", "2400000h", ""} {
+	for _, text := range []string{"7y", "255y", "365d", "0d", "-1d", "999999d", "1.5d", "12h", "0", "10ms", "forever", "2400000h", ""} {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
