@@ -39,13 +39,13 @@ type mirror struct {
 
 func main() {
 	m := &mirror{}
-	var source, target, prefix string
-	addFlag(&source, "source", "comma-separated `addresses` of the cluster with the feed")
-	addFlag(&target, "target", "`addresses` of the copy")
+	var prefix string
+	source := addClusterFlags("source", "comma-separated `addresses` of the cluster with the feed")
+	target := addClusterFlags("target", "`addresses` of the copy")
 	addFlag(&prefix, "prefix", "a `key` that starts with the feed's prefix (default that prefix)")
 	addFlag(&m.feedName, "feed", "`name` of the feed")
 	addFlag(&m.cursorPath, "cursor-file", "`path` of the file that holds the position")
-	if flag.Parse(); source == "" || target == "" || m.feedName == "" || m.cursorPath == "" || flag.NArg() > 0 {
+	if flag.Parse(); source.endpoints == "" || target.endpoints == "" || m.feedName == "" || m.cursorPath == "" || flag.NArg() > 0 {
 		flag.Usage()
 		os.Exit(2)
 	}
@@ -74,8 +74,32 @@ func addFlag(value *string, name, usage string) {
 	})
 }
 
-func connectCluster(ctx context.Context, endpoints string) *client.Client {
-	connected, err := client.Connect(ctx, client.Config{Endpoints: strings.Split(endpoints, ",")})
+type clusterFlags struct {
+	endpoints, tokenPath string
+	config               client.Config
+}
+
+func addClusterFlags(name, usage string) *clusterFlags {
+	flags := &clusterFlags{}
+	addFlag(&flags.endpoints, name, usage)
+	addFlag(&flags.config.CAFile, name+"-tls-ca", "PEM `file` of the "+name+"'s certificate authorities; turns on TLS")
+	addFlag(&flags.config.CertificateFile, name+"-tls-cert", "PEM `file` of the user's certificate for the "+name)
+	addFlag(&flags.config.KeyFile, name+"-tls-key", "PEM `file` of that certificate's private key")
+	addFlag(&flags.tokenPath, name+"-token-file", "`file` of the user's token for the "+name)
+	return flags
+}
+
+func connectCluster(ctx context.Context, flags *clusterFlags) *client.Client {
+	config := flags.config
+	config.Endpoints = strings.Split(flags.endpoints, ",")
+	if flags.tokenPath != "" {
+		token, err := os.ReadFile(flags.tokenPath)
+		if err != nil {
+			log.Fatal(err)
+		}
+		config.Token = string(token)
+	}
+	connected, err := client.Connect(ctx, config)
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -30,6 +30,10 @@ type Credentials struct {
 
 // NewDialer returns the Dialer of a client.
 func NewDialer(c Credentials) (Dialer, error) {
+	// A token that was read from a file ends in a newline.
+	if token := strings.TrimRight(c.Token, "\r\n"); token != "" {
+		c.Token = token
+	}
 	switch {
 	case c == Credentials{}:
 		return Dialer{sockets: new(transport.Dialer)}, nil
