@@ -30,8 +30,14 @@ class Report(NamedTuple):
     def get_history_key(self) -> str:
         return f"{self.meter_prefix}h/{self.time}"
 
+    def get_state_key(self) -> str:
+        return f"{self.meter_prefix}state"
+
+    def build_first_puts(self) -> list[Put]:
+        return [Put(self.get_history_key(), encode_json(self.reading), if_exists=False), self.build_state_put()]
+
     def build_state_put(self) -> Put:
-        return Put(f"{self.meter_prefix}state", encode_json({"time": self.time, **self.reading}), if_newer=STATE_VERSION_SIZE)
+        return Put(self.get_state_key(), encode_json({"time": self.time, **self.reading}), if_newer=STATE_VERSION_SIZE)
 
 
 def parse_report(line: bytes) -> Report:
@@ -47,47 +53,70 @@ def parse_report(line: bytes) -> Report:
     return Report(f"m/{region:0>4}/{meter:0>8}/", f"{time.astimezone(UTC):%4Y%m%d%H%M%S}", reading)
 
 
-def store_correction(client: Client, report: Report) -> None:
-    """Takes a report whose time already has a reading. It raises ConditionFailedError if another process writes meanwhile."""
+def plan_correction(report: Report, stored: bytes | None, state: bytes | None) -> list[Put]:
+    """Returns the atomic write for a report whose time had a reading. Its conditions fail if another process writes meanwhile."""
+    if stored is None:
+        return report.build_first_puts()
     state_put = report.build_state_put()
-    stored = client.get(report.get_history_key())
-    (state,) = client.batch_get([state_put.key])
+    version = str(state_put.value).encode()[:STATE_VERSION_SIZE]
     stored_reading = json.loads(stored)
     if not isinstance(stored_reading, dict):
         stored_reading = {"wh": stored_reading}  # An import can store bare numbers.
     known_readings = [*stored_reading.pop("replaced", []), stored_reading]
-    if report.reading == stored_reading:
-        client.write_atomically([state_put])  # An imported reading has no state.
+    if report.reading == stored_reading and (state or b"")[:STATE_VERSION_SIZE] < version:
+        return [state_put]  # An imported reading has no state.
     if report.reading in known_readings:
-        return
+        return []
     # Another process may store the state of the replaced value meanwhile, whose version equals that of state_put.
     if not state:
         state_put = Put(state_put.key, state_put.value, if_exists=False)
-    elif state[:STATE_VERSION_SIZE] <= str(state_put.value).encode()[:STATE_VERSION_SIZE]:
+    elif state[:STATE_VERSION_SIZE] <= version:
         state_put = Put(state_put.key, state_put.value, if_value=state)
-    client.write_atomically([Put(report.get_history_key(), encode_json({**report.reading, "replaced": known_readings}), if_value=stored), state_put])
+    return [Put(report.get_history_key(), encode_json({**report.reading, "replaced": known_readings}), if_value=stored), state_put]
+
+
+def write_reports(client: Client, writes: dict[int, list[Put]]) -> set[int]:
+    """Takes atomic writes by the index of their report, and returns the indexes of those whose condition failed."""
+    try:
+        client.batch_write_atomically(writes.values())
+    except BatchError as error:
+        if any(isinstance(result, Error) and not isinstance(result, ConditionFailedError) for result in error.results):
+            raise
+        return {index for index, result in zip(writes, error.results, strict=True) if isinstance(result, Error)}
+    return set()
+
+
+def store_corrections(client: Client, reports: list[Report]) -> list[Report]:
+    """Takes repeated and corrected reports, and returns those that need another round, in their order."""
+    keys = list({key for report in reports for key in (report.get_history_key(), report.get_state_key())})
+    values = dict(zip(keys, client.batch_get(keys), strict=True))
+    writes: dict[int, list[Put]] = {}
+    postponed_indexes: set[int] = set()
+    changed_history_keys: set[str] = set()
+    state_puts: dict[str, Put] = {}
+    for index, report in enumerate(reports):
+        history_key, state_key = report.get_history_key(), report.get_state_key()
+        puts = plan_correction(report, values[history_key], values[state_key])
+        # In one batch, only puts with if_newer can share a key. The last of puts is that of the state.
+        has_state_conflict = puts and state_key in state_puts and not (puts[-1].if_newer and state_puts[state_key].if_newer)
+        if has_state_conflict or history_key in changed_history_keys:
+            postponed_indexes.add(index)
+            changed_history_keys.add(history_key)
+        elif puts:
+            writes[index], state_puts[state_key] = puts, puts[-1]
+            changed_history_keys.add(history_key)
+    return [reports[index] for index in sorted(postponed_indexes | write_reports(client, writes))]
 
 
 def store_reports(client: Client, reports: list[Report]) -> None:
-    first_reports: dict[str, Report] = {}
-    for report in reports:
-        first_reports.setdefault(report.get_history_key(), report)
-    new_reports = dict(first_reports)
-    try:
-        client.batch_write_atomically([Put(key, encode_json(report.reading), if_exists=False), report.build_state_put()] for key, report in new_reports.items())
-    except BatchError as error:
-        for key, result in zip(first_reports, error.results, strict=True):
-            if isinstance(result, ConditionFailedError):
-                del new_reports[key]
-            elif isinstance(result, Error):
-                raise
-    for report in reports:
-        while new_reports.get(report.get_history_key()) is not report:
-            try:
-                store_correction(client, report)
-                break
-            except ConditionFailedError:
-                continue
+    first_indexes: dict[str, int] = {}
+    for index, report in enumerate(reports):
+        first_indexes.setdefault(report.get_history_key(), index)
+    writes = {index: reports[index].build_first_puts() for index in first_indexes.values()}
+    stored_indexes = writes.keys() - write_reports(client, writes)
+    remaining = [report for index, report in enumerate(reports) if index not in stored_indexes]
+    while remaining:
+        remaining = store_corrections(client, remaining)
 
 
 def read_available_lines() -> Iterator[list[bytes]]:

@@ -36,6 +36,7 @@ func (s *kvService) BatchGet(ctx context.Context, batch *tierkvv1.BatchGetReques
 	}
 	if len(batch.GetKeys()) == 0 {
 		sendClusterHeader(ctx, s.router)
+		sendMembersHeader(ctx, s.router)
 	}
 	requests := make([]kv.Request, len(batch.GetKeys()))
 	for i, key := range batch.GetKeys() {

@@ -18,6 +18,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/platform/parallelism"
 	"github.com/curlew-grid/tierkv/internal/routing/responsebudget"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/storage/table"
 )
 
 const (
@@ -33,11 +34,12 @@ const (
 	pageExtensionTimeout = 250 * time.Millisecond
 )
 
-// The tags of ScanResponse.entries, and of Entry.key and Entry.value.
+// The tags of ScanResponse.entries, and of the fields of Entry.
 const (
-	entriesTag = 1<<3 | byte(protowire.BytesType)
-	keyTag     = 1<<3 | byte(protowire.BytesType)
-	valueTag   = 2<<3 | byte(protowire.BytesType)
+	entriesTag         = 1<<3 | byte(protowire.BytesType)
+	keyTag             = 1<<3 | byte(protowire.BytesType)
+	valueTag           = 2<<3 | byte(protowire.BytesType)
+	sharedKeyLengthTag = 3<<3 | byte(protowire.VarintType)
 	// usualEntryOverhead covers the three tags and lengths of an entry below 16 KiB.
 	usualEntryOverhead = 9
 )
@@ -52,11 +54,13 @@ type admissionProvider interface {
 // each would cost as much as decoding them.
 type scanResponseBuilder struct {
 	isReverse bool
+	// omitsKeyPrefixes and isCompressed are the options of the request.
+	omitsKeyPrefixes, isCompressed bool
 	// admission, unless it is nil, paces the decoding, which the range's leader has left to this node.
 	admission *admission.Controller
 
 	encoded []byte
-	// lastKey aliases encoded.
+	// lastKey is the whole key of the last entry.
 	lastKey []byte
 	// size is the total length of the keys and values.
 	entryCount, size int
@@ -74,15 +78,33 @@ func (b *scanResponseBuilder) addPage(page []byte, deadline time.Time) (isComple
 		if b.size += len(key) + len(value); b.size > maxPageSize && b.entryCount > 0 {
 			return false
 		}
-		encoded := protowire.AppendVarint(append(b.encoded, entriesTag), uint64(2+protowire.SizeBytes(len(key))+protowire.SizeBytes(len(value))))
-		encoded = protowire.AppendBytes(append(encoded, keyTag), key)
-		b.lastKey, b.encoded = encoded[len(encoded)-len(key):], protowire.AppendBytes(append(encoded, valueTag), value)
+		b.appendEntry(key, value)
 		if b.entryCount++; b.entryCount%pacedEntryCount != 0 || pacer == nil {
 			return true
 		}
 		pacer.YieldIfDue()
 		return time.Now().Before(deadline)
 	})
+}
+
+func (b *scanResponseBuilder) appendEntry(key, value []byte) {
+	sharedLength := 0
+	if b.omitsKeyPrefixes {
+		sharedLength = table.CountSharedPrefix(b.lastKey, key)
+	}
+	suffix := key[sharedLength:]
+	b.lastKey = append(b.lastKey[:sharedLength], suffix...)
+	size := 2 + protowire.SizeBytes(len(suffix)) + protowire.SizeBytes(len(value))
+	if sharedLength > 0 {
+		size += 1 + protowire.SizeVarint(uint64(sharedLength))
+	}
+	encoded := protowire.AppendVarint(append(b.encoded, entriesTag), uint64(size))
+	encoded = protowire.AppendBytes(append(encoded, keyTag), suffix)
+	encoded = protowire.AppendBytes(append(encoded, valueTag), value)
+	if sharedLength > 0 {
+		encoded = protowire.AppendVarint(append(encoded, sharedKeyLengthTag), uint64(sharedLength))
+	}
+	b.encoded = encoded
 }
 
 func (b *scanResponseBuilder) newPacer() *admission.Pacer {
@@ -119,7 +141,12 @@ func (b *scanResponseBuilder) getKeyAfterLastEntry() []byte {
 
 func (b *scanResponseBuilder) buildResponse(resumeKey []byte) *tierkvv1.ScanResponse {
 	response := &tierkvv1.ScanResponse{ResumeKey: resumeKey}
-	response.ProtoReflect().SetUnknown(b.encoded)
+	if b.isCompressed {
+		response.CompressedEntries = compressEntries(b.encoded, b.newPacer())
+	}
+	if response.CompressedEntries == nil {
+		response.ProtoReflect().SetUnknown(b.encoded)
+	}
 	return response
 }
 
@@ -145,7 +172,9 @@ func (s *kvService) executeScan(
 	if limit := message.GetLimit(); limit > 0 {
 		options.Limit = int(min(limit, maxPageEntryCount))
 	}
-	builder := scanResponseBuilder{isReverse: options.IsReverse}
+	builder := scanResponseBuilder{
+		isReverse: options.IsReverse, omitsKeyPrefixes: message.GetOmitKeyPrefixes(), isCompressed: message.GetCompress(),
+	}
 	if provider, isProvider := s.node.(admissionProvider); isProvider {
 		builder.admission = provider.GetAdmission()
 	}

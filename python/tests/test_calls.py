@@ -89,3 +89,10 @@ def test_invalid_call_has_no_effect(client, call):
     with pytest.raises(tierkv.InvalidArgumentError):
         call(client)
     assert list(client.scan("invalid/")) == []
+
+
+def test_compressed_scan_returns_the_same_rows(client):
+    rows = [(b"compressed/%05d" % index, b"value" * 100) for index in range(5000)]
+    client.batch_write(tierkv.Put(key, value) for key, value in rows)
+    assert list(client.scan("compressed/", compress=True)) == rows
+    assert list(client.scan("compressed/", compress=True, reverse=True, limit=3000)) == rows[:1999:-1]

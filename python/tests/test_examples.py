@@ -52,16 +52,26 @@ def test_ingest_keeps_corrections_and_the_order_of_local_times(client, endpoints
         }
 
 
+def test_ingest_applies_many_corrections_of_one_batch_in_order(client, endpoints):
+    times = [f"2027-01-09T10:0{minute}:00Z" for minute in range(3)]
+    readings = [(1, time, wh) for wh in (1, 2, 1, 3) for time in reversed(times)]
+    for _ in range(2):
+        run_program(INGEST_COMMAND, endpoints, input=format_reports("0005", readings), check=True)
+        history = {f"h/20270109100{minute}00": {"wh": 3, "replaced": [{"wh": 1}, {"wh": 2}]} for minute in range(3)}
+        assert scan_values(client, "m/0005/00000001/") == history | {"state": {"time": "20270109100200", "wh": 3}}
+
+
 def test_ingest_keeps_a_correction_beside_a_concurrent_repetition(client, endpoints, tmp_path):
     # The other process stores the state of the imported value just before the correction is sent.
     (tmp_path / "sitecustomize.py").write_text(
         "import tierkv\n"
-        "write = tierkv.Client.write_atomically\n"
-        "def write_after_repetition(client, writes):\n"
-        "    tierkv.Client.write_atomically = write\n"
+        "read = tierkv.Client.batch_get\n"
+        "def read_before_repetition(client, keys):\n"
+        "    tierkv.Client.batch_get = read\n"
+        "    values = read(client, keys)\n"
         """    client.put("m/0004/00000001/state", '{"time":"20270101000000","wh":10}')\n"""
-        "    return write(client, writes)\n"
-        "tierkv.Client.write_atomically = write_after_repetition\n"
+        "    return values\n"
+        "tierkv.Client.batch_get = read_before_repetition\n"
     )
     client.put("m/0004/00000001/h/20270101000000", '{"wh":10}')
     environment = build_environment(endpoints)

@@ -59,3 +59,12 @@ def test_calls_stay_in_one_cluster(tmp_path, endpoints, client, monkeypatch):
         for index in range(6):
             client.put(f"mixed/{index}", "1")
         assert (len(list(client.scan("mixed/"))), list(other_client.scan("mixed/"))) == (7, [])
+
+
+def test_client_learns_the_other_nodes(tmp_path):
+    with start_cluster(tmp_path) as nodes, tierkv.Client(nodes[0]["address"], timeout=120) as client:
+        client.put("key", "1")
+        wait_until(lambda: client.get("key") and (client._transport._spare_addresses or len(client._transport._endpoints) > 1))
+        os.kill(nodes[0]["pid"], signal.SIGKILL)
+        assert client.get("key") == b"1"
+        client.put("key", "2", if_value="1")

@@ -35,6 +35,36 @@ def test_forked_workers_and_their_parent_use_new_and_inherited_clients(endpoints
     assert run_program(endpoints, "read_in_workers(); print(read_keys())") == ["valuevalue"] * 2
 
 
+def test_busy_native_thread_does_not_disable_forks(endpoints):
+    source = """
+        import ctypes
+        libc, lock, thread = ctypes.CDLL(None), ctypes.c_int(), ctypes.c_ulong()
+        libc.pthread_spin_init(ctypes.byref(lock), 0)
+        libc.pthread_spin_lock(ctypes.byref(lock))
+        assert libc.pthread_create(ctypes.byref(thread), None, libc.pthread_spin_lock, ctypes.byref(lock)) == 0
+        read_in_workers()
+        libc.pthread_spin_unlock(ctypes.byref(lock))
+        libc.pthread_join(thread, None)
+    """
+    assert run_program(endpoints, source) == ["valuevalue"]
+
+
+def test_forks_work_again_once_another_library_has_closed_its_channel(endpoints):
+    source = """
+        import grpc, os, time
+        from tierkv._fork import _list_threads_without_grpc
+        channel = grpc.insecure_channel(os.environ["TIERKV_ENDPOINTS"].split(",")[0])
+        channel.unary_unary("/tierkv.v1.KV/BatchGet")(b"", timeout=120)
+        read_in_workers()
+        channel.close()
+        del channel
+        while not _list_threads_without_grpc():
+            time.sleep(0.05)
+        read_in_workers()
+    """
+    assert run_program(endpoints, source) == ["True", "valuevalue"]
+
+
 def test_worker_that_is_forked_during_a_call_gets_an_error(endpoints):
     source = """
         client.create_feed("process", prefix="process/")

@@ -44,6 +44,19 @@ def test_credentials_and_rights(secure_node):
         client.put("m/1", "other")
 
 
+def test_environment_supplies_credentials_unless_an_argument_does(secure_node, monkeypatch):
+    address, token = secure_node
+    Path("token").write_text(f"\ufeff{token.strip()}\r\n")
+    for variables in ({"TOKEN": token}, {"TOKEN_FILE": "token"}, {"TLS_CERT": "certs/user-ingest.crt", "TLS_KEY": "certs/user-ingest.key"}):
+        with monkeypatch.context() as environment:
+            for name, value in {"TLS_CA": "certs/ca.crt", **variables}.items():
+                environment.setenv(f"TIERKV_{name}", value)
+            with tierkv.Client(address, timeout=120) as client:
+                client.put("m/1", "value")
+            with tierkv.Client(address, ca_file="certs/ca.crt") as client, pytest.raises(tierkv.UnauthenticatedError):
+                client.put("m/1", "other")
+
+
 def test_client_rereads_its_tls_files(secure_node):
     address, token = secure_node
     run_command("cert", "create", "ca", "--dir", "other")

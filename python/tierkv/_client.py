@@ -19,12 +19,16 @@ from tierkv.v1 import tierkv_pb2 as pb
 
 Result = TypeVar("Result")
 
+_DEFAULT_ENDPOINT = "127.0.0.1:7401"
+
 
 class Client(Scanner, FeedCalls):
     """Connects to a cluster. Any number of threads can share it. Keys and values of type str are encoded as UTF-8.
 
-    endpoints lists HOST:PORT of some nodes, also as one string with commas; the default is $TIERKV_ENDPOINTS.
-    ca_file turns on TLS. The user is identified by token, or by certificate_file and key_file.
+    endpoints lists HOST:PORT of some nodes, also as one string with commas; the default is $TIERKV_ENDPOINTS,
+    or the first node of `tierkv dev`. Once they all fail, the client uses the other nodes that they have named.
+    ca_file turns on TLS. The user is identified by token, or by certificate_file and key_file. Without any of those four,
+    the client reads the variables of the command line: $TIERKV_TLS_CA, _TLS_CERT, _TLS_KEY, _TOKEN and _TOKEN_FILE.
     Each call, and each page of a scan, is retried for timeout seconds, but a write only while it has had no effect.
     """
 
@@ -39,14 +43,17 @@ class Client(Scanner, FeedCalls):
         timeout: float = 30,
     ) -> None:
         if endpoints is None:
-            endpoints = os.environ.get("TIERKV_ENDPOINTS", "")
+            endpoints = os.environ.get("TIERKV_ENDPOINTS") or _DEFAULT_ENDPOINT
         addresses = endpoints.replace(",", " ").split() if isinstance(endpoints, str) else list(endpoints)
         if not addresses:
             raise errors.InvalidArgumentError("no endpoint: pass endpoints or set TIERKV_ENDPOINTS")
+        if all(argument is None for argument in (ca_file, certificate_file, key_file, token)):
+            ca_file, certificate_file, key_file = (os.environ.get(f"TIERKV_TLS_{name}") for name in ("CA", "CERT", "KEY"))
+            token = _read_token_from_environment()
         if (token or certificate_file) and not ca_file:
-            raise errors.InvalidArgumentError("token and certificate_file need ca_file")
+            raise errors.InvalidArgumentError("token and certificate_file need ca_file, as $TIERKV_TOKEN and $TIERKV_TLS_CERT need $TIERKV_TLS_CA")
         if bool(certificate_file) != bool(key_file):
-            raise errors.InvalidArgumentError("certificate_file and key_file must be set together")
+            raise errors.InvalidArgumentError("certificate_file and key_file must be set together, as must $TIERKV_TLS_CERT and $TIERKV_TLS_KEY")
         self._timeout = _check_timeout(timeout)
         tls_paths = [Path(path).absolute() if path else None for path in (ca_file, key_file, certificate_file)] if ca_file else []
         self._transport = Transport(addresses, tls_paths, token and token.strip())
@@ -147,6 +154,16 @@ class Client(Scanner, FeedCalls):
         request = pb.SnapshotScanRequest(snapshot=name, scan=pb.ScanRequest(start=b"\0", end=b"\0"))
         response = self._transport.call_method("SnapshotScan", request, self._timeout, is_write=False)
         return Snapshot(self._transport, self._timeout, name, response.snapshot_id)
+
+
+def _read_token_from_environment() -> str | None:
+    path = os.environ.get("TIERKV_TOKEN_FILE")
+    if not path:
+        return os.environ.get("TIERKV_TOKEN")
+    token = Path(path).read_text(encoding="utf-8-sig").strip()
+    if not token:
+        raise errors.InvalidArgumentError(f"$TIERKV_TOKEN_FILE names {path}, which is empty")
+    return token
 
 
 def _check_timeout(timeout: float) -> float:

@@ -14,8 +14,11 @@ from tierkv import errors
 
 # gRPC's threads end about a second after its last channel.
 _SHUTDOWN_TIMEOUT_SECONDS = 5
-# If they do not, another library uses gRPC, and forks stop waiting for this long.
-_SHUTDOWN_RETRY_SECONDS = 600
+# If they did not at the last fork, another library may still use gRPC, so the next one waits only this long.
+_REPEATED_SHUTDOWN_TIMEOUT_SECONDS = 2
+# With no call since that fork, the wait has already passed.
+_RECHECK_TIMEOUT_SECONDS = 0.05
+_MIN_STARTED_CPU_TICKS = 3
 _GRPC_THREAD_NAMES = ("event_engine", "lifeguard", "grpc_", "default-executo", "resolver-execut")
 
 
@@ -24,16 +27,24 @@ class ChannelOwner(Protocol):
         """The next call opens another channel."""
 
 
+def _may_be_grpc_thread(stat: str) -> bool:
+    """Takes the content of a native thread's stat file."""
+    name, _, rest = stat.partition("(")[2].rpartition(") ")
+    if name.startswith(_GRPC_THREAD_NAMES):
+        return True
+    # A new thread has its creator's name until it has run. gRPC's name themselves before they sleep or compute.
+    fields = rest.split()
+    state, cpu_ticks = fields[0], int(fields[11]) + int(fields[12])
+    return state != "S" and cpu_ticks < _MIN_STARTED_CPU_TICKS
+
+
 def _list_threads_without_grpc() -> set[str] | None:
     """Returns the IDs of the process's threads, or None if one may be gRPC's, or if the system does not list them."""
     python_ids = {str(thread.native_id) for thread in threading.enumerate()} | {str(threading.get_native_id())}
     try:
         thread_ids = set(os.listdir("/proc/self/task"))
-        for thread_id in thread_ids - python_ids:
-            name, _, fields = Path("/proc/self/task", thread_id, "stat").read_text(errors="replace").partition("(")[2].rpartition(") ")
-            # A new thread has its creator's name until it has run.
-            if name.startswith(_GRPC_THREAD_NAMES) or not fields.startswith("S"):
-                return None
+        if any(_may_be_grpc_thread(Path("/proc/self/task", thread_id, "stat").read_text(errors="replace")) for thread_id in thread_ids - python_ids):
+            return None
         # A listing omits threads if another one ends meanwhile.
         return thread_ids if f"\nThreads:\t{len(thread_ids)}\n" in Path("/proc/self/status").read_text(errors="replace") else None
     except OSError:
@@ -50,7 +61,8 @@ class _ForkGuard:
         self._lock = threading.RLock()
         self._call_count = self._started_count = 0
         self._may_be_running = False
-        self._next_shutdown_time = 0.0
+        # This is _started_count at the last shutdown, if that timed out.
+        self._failed_started_count: int | None = None
 
     def add_owner(self, owner: ChannelOwner) -> None:
         with self._lock:
@@ -85,25 +97,31 @@ class _ForkGuard:
             prefetches = list(self._prefetches)
         concurrent.futures.wait(prefetches, _SHUTDOWN_TIMEOUT_SECONDS)
         self._lock.acquire()
-        if not self._may_be_running or self._call_count or self.has_inherited_grpc or time.monotonic() < self._next_shutdown_time:
+        if not self._may_be_running or self._call_count or self.has_inherited_grpc:
             return
         for owner in self.owners:
             owner.close_channel()
-        started_count, deadline = self._started_count, time.monotonic() + _SHUTDOWN_TIMEOUT_SECONDS
+        started_count, deadline = self._started_count, time.monotonic() + self._get_shutdown_timeout()
         thread_ids = None
         while self._started_count == started_count:
             previous_ids, thread_ids = thread_ids, _list_threads_without_grpc()
             if thread_ids and previous_ids and thread_ids <= previous_ids:
                 self._may_be_running = False
+                self._failed_started_count = None
                 return
             if time.monotonic() > deadline:
-                self._next_shutdown_time = time.monotonic() + _SHUTDOWN_RETRY_SECONDS
+                self._failed_started_count = started_count
                 return
             self._lock.release()
             try:
                 time.sleep(0.01)
             finally:
                 self._lock.acquire()
+
+    def _get_shutdown_timeout(self) -> float:
+        if self._failed_started_count is None:
+            return _SHUTDOWN_TIMEOUT_SECONDS
+        return _RECHECK_TIMEOUT_SECONDS if self._failed_started_count == self._started_count else _REPEATED_SHUTDOWN_TIMEOUT_SECONDS
 
     def resume_parent(self) -> None:
         self._lock.release()

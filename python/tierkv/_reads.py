@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import gzip
 import os
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -43,16 +44,39 @@ class Scanner:
     def _fetch_page(self, request: pb.ScanRequest) -> pb.ScanResponse:
         raise NotImplementedError
 
+    def _fetch_entries(self, request: pb.ScanRequest) -> pb.ScanResponse:
+        page = self._fetch_page(request)
+        if page.compressed_entries:
+            page.MergeFromString(gzip.decompress(page.compressed_entries))
+        return page
+
     def scan(
-        self, prefix: bytes | str = b"", *, start: bytes | str = b"", end: bytes | str = b"", reverse: bool = False, limit: int | None = None
+        self,
+        prefix: bytes | str = b"",
+        *,
+        start: bytes | str = b"",
+        end: bytes | str = b"",
+        reverse: bool = False,
+        limit: int | None = None,
+        compress: bool = False,
     ) -> Iterator[tuple[bytes, bytes]]:
-        """Yields the keys and values under prefix, from start up to but excluding end. An empty end means no bound."""
-        for entries in self._scan_pages(prefix, start, end, reverse, limit):
+        """Yields the keys and values under prefix, from start up to but excluding end. An empty end means no bound.
+
+        compress saves bytes on a slow link, and costs CPU time on both sides.
+        """
+        for entries in self._scan_pages(prefix, start, end, reverse, limit, compress):
             for entry in entries:
                 yield entry.key, entry.value
 
     def scan_arrow(
-        self, prefix: bytes | str = b"", *, start: bytes | str = b"", end: bytes | str = b"", reverse: bool = False, limit: int | None = None
+        self,
+        prefix: bytes | str = b"",
+        *,
+        start: bytes | str = b"",
+        end: bytes | str = b"",
+        reverse: bool = False,
+        limit: int | None = None,
+        compress: bool = False,
     ) -> pyarrow.RecordBatchReader:
         """Returns the rows of scan with the binary columns key and value, one batch for each page. `read_all()` makes it a table."""
         import pyarrow
@@ -60,16 +84,18 @@ class Scanner:
         schema = pyarrow.schema([("key", pyarrow.binary()), ("value", pyarrow.binary())])
         batches = (
             pyarrow.record_batch([[entry.key for entry in entries], [entry.value for entry in entries]], schema=schema)
-            for entries in self._scan_pages(prefix, start, end, reverse, limit)
+            for entries in self._scan_pages(prefix, start, end, reverse, limit, compress)
         )
         return pyarrow.RecordBatchReader.from_batches(schema, batches)
 
-    def _scan_pages(self, prefix: bytes | str, start: bytes | str, end: bytes | str, reverse: bool, limit: int | None) -> Iterator[list[pb.Entry]]:
+    def _scan_pages(
+        self, prefix: bytes | str, start: bytes | str, end: bytes | str, reverse: bool, limit: int | None, compress: bool
+    ) -> Iterator[list[pb.Entry]]:
         """Fetches each page while the caller reads the previous one."""
         if limit is not None and limit < 1:
             raise errors.InvalidArgumentError(f"limit must be positive or None, not {limit}")
-        request = pb.ScanRequest(prefix=encode_text(prefix), start=encode_text(start), end=encode_text(end), reverse=reverse, limit=limit)
-        page, process_id = self._fetch_page(request), os.getpid()
+        request = pb.ScanRequest(prefix=encode_text(prefix), start=encode_text(start), end=encode_text(end), reverse=reverse, limit=limit, compress=compress)
+        page, process_id = self._fetch_entries(request), os.getpid()
         with ThreadPoolExecutor(max_workers=1) as executor:
             while page.resume_key and (limit is None or len(page.entries) < request.limit):
                 if limit is not None:
@@ -82,10 +108,10 @@ class Scanner:
                 # A forked child lacks the executor's thread, and an executor accepts no work once the main thread has ended.
                 if os.getpid() == process_id:
                     with contextlib.suppress(RuntimeError):
-                        next_page = executor.submit(self._fetch_page, request)
+                        next_page = executor.submit(self._fetch_entries, request)
                         fork_guard.add_prefetch(next_page)
                 yield page.entries[:]
-                page = next_page.result() if next_page and os.getpid() == process_id else self._fetch_page(request)
+                page = next_page.result() if next_page and os.getpid() == process_id else self._fetch_entries(request)
         yield page.entries[:]
 
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import math
 import random
 import threading
 import time
@@ -31,6 +32,11 @@ _MIN_ATTEMPT_SECONDS, _MAX_ATTEMPT_SECONDS = 10, 3600
 _COMPARISON_SECONDS = 0.5
 _CONNECTING_STATES = (grpc.ChannelConnectivity.IDLE, grpc.ChannelConnectivity.CONNECTING)
 _CLUSTER_HEADER = "tierkv-cluster"
+_MEMBERS_HEADER = "tierkv-members"
+# A call asks for the members' addresses if the last question is this old, and waits for the answer for the timeout.
+_MEMBERS_INTERVAL_SECONDS, _MEMBERS_TIMEOUT_SECONDS = 2, 1
+# An endpoint that has not connected within this time may be gone, so the spare ones are tried too.
+_CONNECT_SECONDS = 1
 # Other endpoints are preferred for this long after a failure, since a connected node can be cut off from its peers.
 _PENALTY_SECONDS = 30
 
@@ -40,6 +46,10 @@ class Transport:
 
     def __init__(self, addresses: Sequence[str], tls_paths: Sequence[Path | None], token: str | None) -> None:
         self._endpoints = [Endpoint(address, tls_paths) for address in addresses]
+        self._configured_addresses, self._tls_paths = set(addresses), tls_paths
+        # The addresses that nodes report may be unreachable from here, so they stay unused while an endpoint works.
+        self._spare_addresses: list[str] = []
+        self._next_members_time = 0.0
         self._call_numbers = itertools.count(random.randrange(len(addresses)))
         self._metadata = [("authorization", f"Bearer {token}")] if token else []
         self._has_compared_clusters = False
@@ -49,6 +59,8 @@ class Transport:
                 endpoint.get_state()
 
     def close(self) -> None:
+        with self._lock:
+            self._spare_addresses, self._next_members_time = [], math.inf
         for endpoint in self._endpoints:
             endpoint.close()
 
@@ -98,6 +110,7 @@ class Transport:
                 try:
                     for response in call:
                         attempts = None
+                        self._learn_members_if_due(endpoint)
                         if has_data(response):
                             slow_endpoints.clear()
                         yield response
@@ -128,6 +141,7 @@ class Transport:
                 try:
                     if not self._has_compared_clusters:
                         self._compare_clusters(endpoint, attempt_deadline)
+                    self._learn_members_if_due(endpoint, attempt_deadline)
                     return self._call_endpoint(endpoint, method, payload, attempt_deadline, is_write=is_write, is_bulk=is_bulk)
                 except (errors.UnavailableError, errors.OutcomeUnknownError) as error:
                     endpoint.penalty_end_time, last_error = time.monotonic() + _PENALTY_SECONDS, error
@@ -139,20 +153,55 @@ class Transport:
 
     def _select_endpoint(self, deadline: float) -> Endpoint:
         """While none is connected, it waits for those that are connecting, since a silent one would hold the call."""
-        call_number = next(self._call_numbers)
-        if (endpoint := self._endpoints[call_number % len(self._endpoints)]).penalty_end_time < time.monotonic() and endpoint.is_connected():
+        call_number, endpoints, start_time = next(self._call_numbers), self._endpoints, time.monotonic()
+        if (endpoint := endpoints[call_number % len(endpoints)]).penalty_end_time < start_time and endpoint.is_connected():
             return endpoint
         while True:
-            now, states = time.monotonic(), [endpoint.get_state() for endpoint in self._endpoints]
-            connected = [endpoint for endpoint, state in zip(self._endpoints, states, strict=True) if state == grpc.ChannelConnectivity.READY]
-            if connected or now > deadline or not any(state in _CONNECTING_STATES for state in states):
-                candidates = [endpoint for endpoint in connected if endpoint.penalty_end_time < now] or connected or self._endpoints
+            now, endpoints = time.monotonic(), self._endpoints
+            states = [endpoint.get_state() for endpoint in endpoints]
+            connected = [endpoint for endpoint, state in zip(endpoints, states, strict=True) if state == grpc.ChannelConnectivity.READY]
+            healthy = [endpoint for endpoint in connected if endpoint.penalty_end_time < now]
+            is_waiting = not connected and now <= deadline and any(state in _CONNECTING_STATES for state in states)
+            needs_spares = now > start_time + _CONNECT_SECONDS if is_waiting else not healthy
+            if needs_spares and self._spare_addresses:
+                self._add_spare_endpoints()
+            elif is_waiting:
+                time.sleep(_MIN_BACKOFF_SECONDS)
+            else:
+                candidates = healthy or connected or endpoints
                 return candidates[call_number % len(candidates)]
-            time.sleep(_MIN_BACKOFF_SECONDS)
+
+    def _add_spare_endpoints(self) -> None:
+        with self._lock:
+            addresses, self._spare_addresses = self._spare_addresses, []
+            # A TLS file can be missing or empty while it is replaced. The next answer names the addresses again.
+            with contextlib.suppress(OSError, errors.InvalidArgumentError):
+                self._endpoints = [*self._endpoints, *(Endpoint(address, self._tls_paths) for address in addresses)]
+
+    def _learn_members_if_due(self, endpoint: Endpoint, deadline: float = math.inf) -> None:
+        now = time.monotonic()
+        if now < self._next_members_time:
+            return
+        with self._lock:
+            if now < self._next_members_time:
+                return
+            self._next_members_time = now + _MEMBERS_INTERVAL_SECONDS
+        try:
+            members = self._fetch_header(endpoint, _MEMBERS_HEADER, now + min(_MEMBERS_TIMEOUT_SECONDS, (deadline - now) / 4))
+        except errors.Error:
+            return
+        with self._lock:
+            if not members or self._next_members_time == math.inf:
+                return
+            addresses = members.split(",")
+            # An endpoint that is dropped closes its channel after its last call.
+            self._endpoints = [known for known in self._endpoints if known.address in self._configured_addresses or known.address in addresses]
+            used_addresses = {known.address for known in self._endpoints}
+            self._spare_addresses = [address for address in addresses if address not in used_addresses]
 
     def _compare_clusters(self, first: Endpoint, deadline: float) -> None:
-        """Makes nodes refuse all later calls unless they are in the cluster of first. Nodes of release 0.4 report none."""
-        cluster_ids = {self._fetch_cluster_id(first, deadline): first.address}
+        """Makes nodes refuse all later calls unless they are in the cluster of first."""
+        cluster_ids = {self._fetch_header(first, _CLUSTER_HEADER, deadline): first.address}
         end_time = time.monotonic() + min(_COMPARISON_SECONDS, (deadline - time.monotonic()) / 2)
         pending = [endpoint for endpoint in self._endpoints if endpoint is not first]
         while pending and time.monotonic() < end_time:
@@ -161,7 +210,7 @@ class Transport:
                 time.sleep(_MIN_BACKOFF_SECONDS)
             elif state == grpc.ChannelConnectivity.READY:
                 with contextlib.suppress(errors.Error):
-                    cluster_ids[self._fetch_cluster_id(endpoint, end_time)] = endpoint.address
+                    cluster_ids[self._fetch_header(endpoint, _CLUSTER_HEADER, end_time)] = endpoint.address
         cluster_ids.pop("", None)
         if len(cluster_ids) > 1:
             raise errors.InvalidArgumentError(", but ".join(f"endpoint {address} is in cluster {cluster_id}" for cluster_id, address in cluster_ids.items()))
@@ -170,13 +219,14 @@ class Transport:
                 self._metadata = [*self._metadata, *((_CLUSTER_HEADER, cluster_id) for cluster_id in cluster_ids)]
                 self._has_compared_clusters = True
 
-    def _fetch_cluster_id(self, endpoint: Endpoint, deadline: float) -> str:
-        channel, metadata = endpoint.get_channel(), [*self._metadata, (_CLUSTER_HEADER, "")]
+    def _fetch_header(self, endpoint: Endpoint, name: str, deadline: float) -> str:
+        """Returns the header that a node sends with a read of no keys, or an empty string."""
+        channel, metadata = endpoint.get_channel(), [*self._metadata, (name, "")]
         try:
             _, call = channel.methods["BatchGet"].with_call(b"", timeout=deadline - time.monotonic(), metadata=metadata)
         except grpc.RpcError as failure:
             raise _convert_failure(endpoint, channel, failure, is_write=False) from None
-        return str(dict(call.initial_metadata()).get(_CLUSTER_HEADER, ""))
+        return str(dict(call.initial_metadata()).get(name, ""))
 
     def _call_endpoint(self, endpoint: Endpoint, method: str, payload: bytes, deadline: float, *, is_write: bool, is_bulk: bool) -> Any:
         if is_write and not (endpoint.get_bulk_channel() if is_bulk else endpoint).is_connected():

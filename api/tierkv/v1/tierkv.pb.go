@@ -516,7 +516,11 @@ type ScanRequest struct {
 	// Returns descending keys.
 	Reverse bool `protobuf:"varint,4,opt,name=reverse,proto3" json:"reverse,omitempty"`
 	// Restricts the scan to the keys that start with it.
-	Prefix        []byte `protobuf:"bytes,5,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Prefix []byte `protobuf:"bytes,5,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Asks for keys without the bytes that they share with the preceding key; see Entry.shared_key_length.
+	OmitKeyPrefixes bool `protobuf:"varint,6,opt,name=omit_key_prefixes,json=omitKeyPrefixes,proto3" json:"omit_key_prefixes,omitempty"`
+	// Asks for ScanResponse.compressed_entries instead of entries.
+	Compress      bool `protobuf:"varint,7,opt,name=compress,proto3" json:"compress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -586,12 +590,29 @@ func (x *ScanRequest) GetPrefix() []byte {
 	return nil
 }
 
+func (x *ScanRequest) GetOmitKeyPrefixes() bool {
+	if x != nil {
+		return x.OmitKeyPrefixes
+	}
+	return false
+}
+
+func (x *ScanRequest) GetCompress() bool {
+	if x != nil {
+		return x.Compress
+	}
+	return false
+}
+
 type Entry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// With omit_key_prefixes, the whole key is this many first bytes of the preceding whole key, followed by key.
+	// It is 0 in the first entry of a page.
+	SharedKeyLength uint32 `protobuf:"varint,3,opt,name=shared_key_length,json=sharedKeyLength,proto3" json:"shared_key_length,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -638,15 +659,25 @@ func (x *Entry) GetValue() []byte {
 	return nil
 }
 
+func (x *Entry) GetSharedKeyLength() uint32 {
+	if x != nil {
+		return x.SharedKeyLength
+	}
+	return 0
+}
+
 type ScanResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Set if more entries may follow: the start of the next request, or its end if the scan is reversed.
 	ResumeKey []byte `protobuf:"bytes,2,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
 	// Set by SnapshotScan, for the next request's snapshot_id.
-	SnapshotId    uint64 `protobuf:"fixed64,3,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SnapshotId uint64 `protobuf:"fixed64,3,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	// With compress, the gzip form of an encoded ScanResponse that has only the entries.
+	// If it is empty, entries has them: a page that would not shrink is not compressed.
+	CompressedEntries []byte `protobuf:"bytes,4,opt,name=compressed_entries,json=compressedEntries,proto3" json:"compressed_entries,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ScanResponse) Reset() {
@@ -698,6 +729,13 @@ func (x *ScanResponse) GetSnapshotId() uint64 {
 		return x.SnapshotId
 	}
 	return 0
+}
+
+func (x *ScanResponse) GetCompressedEntries() []byte {
+	if x != nil {
+		return x.CompressedEntries
+	}
+	return nil
 }
 
 // Result is the outcome for one key of a batch.
@@ -2446,22 +2484,26 @@ const file_tierkv_v1_tierkv_proto_rawDesc = "" +
 	"\rDeleteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x122\n" +
 	"\tcondition\x18\x02 \x01(\v2\x14.tierkv.v1.ConditionR\tcondition\"\x10\n" +
-	"\x0eDeleteResponse\"}\n" +
+	"\x0eDeleteResponse\"\xc5\x01\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x18\n" +
 	"\areverse\x18\x04 \x01(\bR\areverse\x12\x16\n" +
-	"\x06prefix\x18\x05 \x01(\fR\x06prefix\"/\n" +
+	"\x06prefix\x18\x05 \x01(\fR\x06prefix\x12*\n" +
+	"\x11omit_key_prefixes\x18\x06 \x01(\bR\x0fomitKeyPrefixes\x12\x1a\n" +
+	"\bcompress\x18\a \x01(\bR\bcompress\"[\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"z\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12*\n" +
+	"\x11shared_key_length\x18\x03 \x01(\rR\x0fsharedKeyLength\"\xa9\x01\n" +
 	"\fScanResponse\x12*\n" +
 	"\aentries\x18\x01 \x03(\v2\x10.tierkv.v1.EntryR\aentries\x12\x1d\n" +
 	"\n" +
 	"resume_key\x18\x02 \x01(\fR\tresumeKey\x12\x1f\n" +
 	"\vsnapshot_id\x18\x03 \x01(\x06R\n" +
-	"snapshotId\"u\n" +
+	"snapshotId\x12-\n" +
+	"\x12compressed_entries\x18\x04 \x01(\fR\x11compressedEntries\"u\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\x05R\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +

@@ -62,36 +62,44 @@ class DeleteResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class ScanRequest(_message.Message):
-    __slots__ = ("start", "end", "limit", "reverse", "prefix")
+    __slots__ = ("start", "end", "limit", "reverse", "prefix", "omit_key_prefixes", "compress")
     START_FIELD_NUMBER: _ClassVar[int]
     END_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     REVERSE_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
+    OMIT_KEY_PREFIXES_FIELD_NUMBER: _ClassVar[int]
+    COMPRESS_FIELD_NUMBER: _ClassVar[int]
     start: bytes
     end: bytes
     limit: int
     reverse: bool
     prefix: bytes
-    def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., limit: _Optional[int] = ..., reverse: bool = ..., prefix: _Optional[bytes] = ...) -> None: ...
+    omit_key_prefixes: bool
+    compress: bool
+    def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., limit: _Optional[int] = ..., reverse: bool = ..., prefix: _Optional[bytes] = ..., omit_key_prefixes: bool = ..., compress: bool = ...) -> None: ...
 
 class Entry(_message.Message):
-    __slots__ = ("key", "value")
+    __slots__ = ("key", "value", "shared_key_length")
     KEY_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
+    SHARED_KEY_LENGTH_FIELD_NUMBER: _ClassVar[int]
     key: bytes
     value: bytes
-    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ...) -> None: ...
+    shared_key_length: int
+    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., shared_key_length: _Optional[int] = ...) -> None: ...
 
 class ScanResponse(_message.Message):
-    __slots__ = ("entries", "resume_key", "snapshot_id")
+    __slots__ = ("entries", "resume_key", "snapshot_id", "compressed_entries")
     ENTRIES_FIELD_NUMBER: _ClassVar[int]
     RESUME_KEY_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_ID_FIELD_NUMBER: _ClassVar[int]
+    COMPRESSED_ENTRIES_FIELD_NUMBER: _ClassVar[int]
     entries: _containers.RepeatedCompositeFieldContainer[Entry]
     resume_key: bytes
     snapshot_id: int
-    def __init__(self, entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., resume_key: _Optional[bytes] = ..., snapshot_id: _Optional[int] = ...) -> None: ...
+    compressed_entries: bytes
+    def __init__(self, entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., resume_key: _Optional[bytes] = ..., snapshot_id: _Optional[int] = ..., compressed_entries: _Optional[bytes] = ...) -> None: ...
 
 class Result(_message.Message):
     __slots__ = ("code", "message", "value", "skipped_indexes")
