@@ -7,8 +7,6 @@ import (
 	"go/types"
 	"io/fs"
 	"path/filepath"
-	"regexp"
-	"slices"
 	"strings"
 	"testing"
 )
@@ -54,54 +52,61 @@ func requireAllowances(t *testing.T, rule string, allowances map[string]allowanc
 	}
 }
 
-var bucketClientPattern = regexp.MustCompile(`(?i)(objects|objectstore|store|bucket|client)$`)
-
-func isBucketCall(node ast.Node, method string, argumentCounts ...int) bool {
+// isMethodCall ignores the receiver's name, so it also matches other types' methods with as many arguments.
+func isMethodCall(node ast.Node, method string, argumentCount int) bool {
 	call, isCall := node.(*ast.CallExpr)
-	if !isCall || !slices.Contains(argumentCounts, len(call.Args)) {
+	if !isCall || len(call.Args) != argumentCount {
 		return false
 	}
 	selector, isSelector := call.Fun.(*ast.SelectorExpr)
-	return isSelector && selector.Sel.Name == method && bucketClientPattern.MatchString(types.ExprString(selector.X))
+	return isSelector && selector.Sel.Name == method && types.ExprString(selector.X) != "slices"
 }
 
-func isUnverifiedRead(node ast.Node) bool {
+// evadesVerifier matches what the compiler accepts although it verifies nothing.
+func evadesVerifier(node ast.Node) bool {
 	switch node := node.(type) {
-	case *ast.CompositeLit:
-		return node.Type != nil && types.ExprString(node.Type) == "objstore.ReadRequest" && !slices.ContainsFunc(node.Elts, func(element ast.Expr) bool {
-			field, hasName := element.(*ast.KeyValueExpr)
-			return hasName && types.ExprString(field.Key) == "Verify" && types.ExprString(field.Value) != "nil"
-		})
-	case *ast.FuncLit:
+	case *ast.FuncType:
 		// A verifier that cannot name the body checks nothing.
-		return slices.Contains([]string{"func([]byte) error", "func(_ []byte) error"}, types.ExprString(node.Type))
+		return types.ExprString(node) == "func(_ []byte) error"
+	case *ast.FuncLit:
+		return types.ExprString(node.Type) == "func([]byte) error"
 	case *ast.CallExpr:
-		if strings.HasSuffix(types.ExprString(node.Fun), ".ReadFile") && len(node.Args) == 3 {
+		if isMethodCall(node, "Read", 3) {
+			return types.ExprString(node.Args[1]) == "nil"
+		} else if isMethodCall(node, "ReadFile", 3) {
 			return types.ExprString(node.Args[2]) == "nil"
 		}
 	}
-	return isBucketCall(node, "Get", 4, 5)
+	return false
 }
 
 func TestEveryGETIsVerified(t *testing.T) {
-	requireAllowances(t, "The body of a GET can be corrupt, so set ReadRequest.Verify", map[string]allowance{
-		"cluster/ownership":     {1, "decodeRecord checks the record's checksum"},
-		"operations/backup":     {1, "the command verifies the whole object that the chunks make"},
-		"operations/importfile": {1, "readExtent compares bodies, and checkObject the checksum"},
-		"replication/peer":      {1, "openEnvelope checks the record's checksum"},
-		"storage/overflow":      {2, "ReadFile sets Verify afterwards"},
-		"tiering":               {2, "table.InMemory.Verify checks each table of the extent"},
-		"tiering/cold":          {1, "the callers of newReadRequest set Verify, except downloadTables, which checks each table's metadata"},
-		"tiering/gc":            {2, "DecodeDirectoryAt checks the directory's checksum"},
-	}, isUnverifiedRead)
+	requireAllowances(t, "The body of a GET can be corrupt, so pass an objstore.Verifier that checks it", map[string]allowance{
+		"operations/backup": {1, "the command verifies the whole object that the chunks make"},
+	}, evadesVerifier)
+	requireAllowances(t, "Store.Get verifies nothing, so use objstore.ReadOnce or a Client", map[string]allowance{
+		"tiering":           {2, "these are gets of keys"},
+		"tiering/rangeread": {1, "this is a get of a key"},
+	}, func(node ast.Node) bool { return isMethodCall(node, "Get", 4) })
+}
+
+func TestEveryDeletionIsAuthorized(t *testing.T) {
+	requireAllowances(t, "Delete through nodeapi.Services.Objects, which asks ownership.Guard.AuthorizeDelete", map[string]allowance{
+		"cluster/ownership": {1, "it declares that function"},
+		"server/node":       {2, "it gives that function to the node's client"},
+		"operations/backup": {2, "a location has no owner and no pin, and counts the failures of its Store"},
+	}, func(node ast.Node) bool {
+		identifier, isIdentifier := node.(*ast.Ident)
+		isAuthorizer := isIdentifier && identifier.Name == "AuthorizeDelete"
+		return isAuthorizer || isMethodCall(node, "Delete", 2)
+	})
 }
 
 func TestNoDeletedNameIsWrittenAgain(t *testing.T) {
 	requireAllowances(t, "A failed DELETE can land later, so never write its name again", map[string]allowance{
-		"operations/backup":     {2, "its Location counts the failed deletions, and expiry then keeps their list"},
+		"operations/backup":     {1, "its Location counts the failed deletions, and expiry then keeps their list"},
 		"operations/changefeed": {1, "the name of a change object is unique"},
-		"tiering/gc":            {2, "an unreferenced object stays so (I8), and a missing segment fails its cycle"},
+		"tiering/gc":            {3, "an unreferenced object stays so (I8), a missing segment fails its cycle, and a snapshot's ID is unique"},
 		"tiering/recoverypoint": {1, "a dropped point is never kept again"},
-		"tiering/snapshotstore": {1, "the ID of a deleted snapshot is never used again"},
-	}, func(node ast.Node) bool { return isBucketCall(node, "Delete", 2, 3) })
+	}, func(node ast.Node) bool { return isMethodCall(node, "Delete", 3) })
 }

@@ -130,15 +130,16 @@ func planObjectExtents(services *nodeapi.Services, sample manifest.Table, timeou
 // findSuspectTables reads an extent once, and returns its tables that fail their checksums.
 func findSuspectTables(services *nodeapi.Services, e extent, timeout time.Duration) (suspects []manifest.Table, _ error) {
 	name := services.GetObjectName(e.tables[0].Object)
-	data, err := services.Objects.Get(objstore.PriorityCollection, name, e.start, e.end-e.start, services.Scheduler.Now().Add(timeout))
+	request := objstore.ReadRequest{Priority: objstore.PriorityCollection, Name: name, Offset: e.start, Length: e.end - e.start}
+	body, err := services.Objects.ReadParts(request, services.Scheduler.Now().Add(timeout))
 	if err != nil && !objstore.IsDamage(err) {
 		return nil, err
 	}
-	defer objstore.RecycleBuffer(data)
+	defer body.Recycle()
 	yielder := services.Scheduler.NewYielder()
 	for _, t := range e.tables {
 		yielder.YieldIfDue()
-		if int64(len(data)) != e.end-e.start || table.InMemory(data[t.Offset-e.start:][:t.Info.Size]).Verify(t.Info) != nil {
+		if _, err := e.getTable(body, t); err != nil {
 			suspects = append(suspects, t)
 		}
 	}

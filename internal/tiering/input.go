@@ -58,8 +58,8 @@ func (r tableReader) describeError(err error) error {
 // readExtent reads from offset of the table. The client reads again if verify fails, since a response can be corrupt when the object is not.
 func (r tableReader) readExtent(offset, length int64, verify func([]byte) error) ([]byte, error) {
 	data, err := r.Objects.Read(objstore.ReadRequest{
-		Priority: r.priority, Name: r.GetObjectName(r.reference.Table.Object), Offset: r.reference.Table.Offset + offset, Length: length, Verify: verify,
-	}, r.Scheduler.Now().Add(r.timeout))
+		Priority: r.priority, Name: r.GetObjectName(r.reference.Table.Object), Offset: r.reference.Table.Offset + offset, Length: length,
+	}, verify, r.Scheduler.Now().Add(r.timeout))
 	return data, r.describeError(err)
 }
 
@@ -191,19 +191,24 @@ func planExtents(references []manifest.Reference, objectSize int64) (extents []e
 	return extents
 }
 
+// getTable returns the verified bytes of one of the extent's tables from its body.
+func (e extent) getTable(body objstore.UnverifiedBody, t manifest.Table) ([]byte, error) {
+	return body.GetPart(t.Offset-e.start, t.Info.Size, func(data []byte) error { return table.InMemory(data).Verify(t.Info) })
+}
+
 // loadSmallTables fails only if the store is unavailable. A table that arrives damaged is left to be streamed, which retries and names the damage.
 func (r *inputReader) loadSmallTables(references []manifest.Reference) error {
 	extents := planExtents(references, r.options.ObjectSize)
-	contents, buffers := make([][]byte, len(extents)), r.allocateExtents(extents)
+	contents, buffers := make([]objstore.UnverifiedBody, len(extents)), r.allocateExtents(extents)
 	deadline := r.getTransferDeadline()
 	err := sched.RunParallel(r.Scheduler, len(extents), loadConcurrency, func(index int) error {
 		e := extents[index]
 		name := r.GetObjectName(e.tables[0].Object)
-		data, err := r.Objects.Read(objstore.ReadRequest{
+		body, err := r.Objects.ReadParts(objstore.ReadRequest{
 			Priority: objstore.PriorityCompaction, Name: name, Offset: e.start, Length: e.end - e.start, Buffer: buffers[index],
 		}, deadline)
 		if err == nil {
-			contents[index] = data
+			contents[index] = body
 		} else if !objstore.IsDamage(err) {
 			return fmt.Errorf("read object %s: %w", name, err)
 		}
@@ -212,12 +217,9 @@ func (r *inputReader) loadSmallTables(references []manifest.Reference) error {
 	r.loaded = map[manifest.Table][]byte{}
 	yielder := r.Admission.NewPacer(admission.Compaction)
 	for index, e := range extents {
-		if contents[index] == nil {
-			continue
-		}
 		for _, t := range e.tables {
 			yielder.YieldIfDue()
-			if data := contents[index][t.Offset-e.start:][:t.Info.Size]; table.InMemory(data).Verify(t.Info) == nil {
+			if data, err := e.getTable(contents[index], t); err == nil {
 				r.loaded[t] = data
 			}
 		}

@@ -24,6 +24,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/tiering/deletion"
 )
 
 const (
@@ -60,7 +61,9 @@ type status struct {
 
 // renewal describes the system state after a new token was committed.
 type renewal struct {
-	IsGCPaused bool `cbor:"1,keyasint,omitempty"`
+	// IsGCPaused is all that release 0.5 sends and reads.
+	IsGCPaused    bool            `cbor:"1,keyasint,omitempty"`
+	DeletionRules *deletion.Rules `cbor:"210,keyasint,omitempty"`
 }
 
 // Options configures a Guard.
@@ -198,13 +201,20 @@ func (g *Guard) RenewToken(deadline time.Time) error {
 	return err
 }
 
-// AuthorizeDelete is RenewToken, and also fails during gc_paused, of which the caller's system state may not know yet.
-func (g *Guard) AuthorizeDelete(deadline time.Time) error {
+// AuthorizeDelete precedes every deletion by a node. It is RenewToken, and also applies the system leader's
+// deletion.Rules, of which the caller's system state may not know yet.
+func (g *Guard) AuthorizeDelete(names []string, deadline time.Time) error {
 	response, err := g.requestRenewal(deadline)
-	if response.IsGCPaused {
-		return errors.New("garbage collection is paused by the setting gc_paused")
+	if err != nil {
+		return err
 	}
-	return err
+	rules := response.DeletionRules
+	if rules == nil {
+		// The leader runs release 0.5.
+		rules = new(deletion.GetRules(g.options.GetSystemState()))
+		rules.IsPaused = response.IsGCPaused
+	}
+	return rules.Authorize(names)
 }
 
 func (g *Guard) requestRenewal(deadline time.Time) (renewal, error) {

@@ -1,6 +1,7 @@
 package ownership_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/tiering/deletion"
 	"github.com/curlew-grid/tierkv/internal/tiering/gc"
 )
 
@@ -103,4 +105,25 @@ func TestRestartWithMachineRecordPinsNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestClientOfNodeRefusesPinnedAndUnknownObjects(t *testing.T) {
+	runWithData(t, func(c *nodetest.Cluster) {
+		pinned := c.ListDataObjects()[0]
+		cutPower(c, c.Nodes...)
+		startNodes(c, c.Nodes...)
+		// The first deletion waits for the takeover, so the node cannot know of the pin beforehand.
+		deleteObject := func(name string) error {
+			return c.Nodes[0].GetObjectClient().Delete(objstore.PriorityCollection, []string{name}, c.GetDeadline())
+		}
+		if err := deleteObject(pinned.Name); !errors.Is(err, deletion.ErrPinned) {
+			t.Errorf("the deletion of a pinned object returned %v, expected ErrPinned", err)
+		}
+		if err := deleteObject(c.ReadSystemState().GetBucketLabelName()); !errors.Is(err, deletion.ErrUnknownObject) {
+			t.Errorf("the deletion of the label returned %v, expected ErrUnknownObject", err)
+		}
+		c.RequireIntact()
+		c.RequireNoError(gc.UnpinObjects(c.Router, c.GetDeadline()))
+		c.RequireNoError(deleteObject(pinned.Name))
+	})
 }

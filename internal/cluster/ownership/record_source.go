@@ -90,8 +90,8 @@ type clientSource struct {
 }
 
 func (s clientSource) readObject(name string) (ownerRecord, error) {
-	request := objstore.ReadRequest{Priority: s.priority, Name: name, Length: -1, Verify: verifyChecksum}
-	data, err := s.objects.Read(request, s.getDeadline())
+	request := objstore.ReadRequest{Priority: s.priority, Name: name, Length: -1}
+	data, err := s.objects.Read(request, verifyChecksum, s.getDeadline())
 	if err != nil {
 		return ownerRecord{}, err
 	}
@@ -153,15 +153,20 @@ func (s directSource) fetchObject(name string, maxRetryDelay time.Duration) (rec
 	err := s.retryWithBackoff(maxRetryDelay, func(deadline time.Time) (bool, error) {
 		// The first damaged body is fetched again without the backoff of the outage that it may have ended.
 		for {
-			var data []byte
+			var body objstore.UnverifiedBody
 			err := objstore.ConfirmAbsence(s.Scheduler, deadline, func() (err error) {
-				data, err = s.ObjectStore.Get(name, 0, -1, deadline)
+				body, err = objstore.ReadOnce(s.ObjectStore, name, deadline)
 				return err
 			})
 			if err != nil {
 				return false, err
 			}
-			record, err = decodeRecord(data)
+			var data []byte
+			err = body.Verify(func(received []byte) (err error) {
+				data = received
+				record, err = decodeRecord(received)
+				return err
+			})
 			isFirst, isRepeated := damage == nil, damage != nil && bytes.Equal(data, previous)
 			if !objstore.IsDamage(err) {
 				return false, err

@@ -16,6 +16,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
+	"github.com/curlew-grid/tierkv/internal/tiering/deletion"
 )
 
 // Delays count ticks, so that neither a pause nor a clock jump ends them.
@@ -125,12 +126,13 @@ func (r *renewer) serveRenewToken(target nodeapi.RangeTarget, _ kv.Empty) (renew
 	}
 	switch {
 	case err == nil:
-		// The setting may have changed during a slow renewal.
-		state := r.Host.GetSystemState()
-		if state.Version < target.State.System.Version {
-			state = target.State.System
+		// The settings and the pin may have changed during a slow renewal.
+		replica, isFound := r.Host.GetReplica(keyspace.SystemRangeID)
+		if !isFound {
+			return renewal{}, kv.NewError(kv.StatusRetry, "the system range has left node %d", r.NodeID)
 		}
-		return renewal{IsGCPaused: state.Settings.GCPaused}, nil
+		state := replica.State.System
+		return renewal{IsGCPaused: state.Settings.GCPaused, DeletionRules: new(deletion.GetRules(state))}, nil
 	// foreign may be the verdict on a replica that a rebuild has replaced since.
 	case r.foreign.Load() != nil && (target.State.System.Ownership.IsForked || errors.Is(err, system.ErrForked)):
 		return renewal{}, kv.NewError(kv.StatusFailed, "%v", system.ErrForked)

@@ -152,8 +152,8 @@ func (d *directCopier) exportObject(location Location, o *object, isStored bool)
 	}
 	// Transfers of this priority are paced. After an error, the command reads the object itself.
 	data, err := d.Objects.Read(objstore.ReadRequest{
-		Priority: objstore.PriorityCompaction, Name: d.GetObjectName(o.id), Length: o.size, Verify: o.verifyContent, SkipsAbsenceConfirmation: true,
-	}, d.getDeadline())
+		Priority: objstore.PriorityCompaction, Name: d.GetObjectName(o.id), Length: o.size, SkipsAbsenceConfirmation: true,
+	}, o.verifyContent, d.getDeadline())
 	if err != nil {
 		return false, err
 	}

@@ -94,11 +94,14 @@ func newBucketLocation(
 	prefix := strings.TrimPrefix(strings.Trim(directory, "/")+"/", "/")
 	store = objstore.SetProbePrefix(store, prefix)
 	options := objstore.ClientOptions{Pacing: map[objstore.Priority]objstore.PaceFunc{locationPriority: pace}}
+	deletionOptions := options
+	// A location has no owner and no pin. The lists of marker.go protect its files instead.
+	deletionOptions.AuthorizeDelete = func([]string, time.Time) error { return nil }
 	deletions := &deletionCounter{Store: store}
 	_, isSharded := store.(*objstore.Sharded)
 	return &bucketLocation{
 		scheduler: scheduler, client: objstore.NewClient(store, scheduler, nil, options), prefix: prefix,
-		deletionClient: objstore.NewClient(deletions, scheduler, nil, options), deletions: deletions, isSharded: isSharded,
+		deletionClient: objstore.NewClient(deletions, scheduler, nil, deletionOptions), deletions: deletions, isSharded: isSharded,
 	}
 }
 
@@ -137,8 +140,8 @@ func (l *bucketLocation) ListFiles(directory string) (map[string]int64, error) {
 }
 
 func (l *bucketLocation) ReadFile(name string, size int64, verify func([]byte) error) ([]byte, error) {
-	request := objstore.ReadRequest{Priority: locationPriority, Name: l.prefix + name, Length: size, Verify: verify}
-	return l.client.Read(request, l.scheduler.Now().Add(transferTimeout))
+	request := objstore.ReadRequest{Priority: locationPriority, Name: l.prefix + name, Length: size}
+	return l.client.Read(request, verify, l.scheduler.Now().Add(transferTimeout))
 }
 
 func (l *bucketLocation) WriteFile(name string, data []byte) error {

@@ -144,10 +144,12 @@ func (s service) serveReadObject(_ nodeapi.RangeTarget, request readRequest) (re
 		return readResponse{}, kv.NewError(kv.StatusInvalid, "offset is %d and length is %d, expected 0 or more and 1 to %d", request.Offset, request.Length, chunkSize)
 	}
 	s.Admission.AwaitAllowance(admission.Maintenance, admission.EstimateTransfers(1, request.Length))
+	// A chunk has no checksum. The command verifies the whole object, and requests its chunks again if that fails.
+	acceptChunk := func([]byte) error { return nil }
 	data, err := s.Objects.Read(objstore.ReadRequest{
 		Priority: objstore.PriorityCollection, Name: s.GetObjectName(request.Object), Offset: request.Offset, Length: request.Length,
 		SkipsAbsenceConfirmation: request.SkipsAbsenceConfirmation,
-	}, s.getDeadline())
+	}, acceptChunk, s.getDeadline())
 	if objstore.IsDamage(err) {
 		return readResponse{Damage: err.Error()}, nil
 	}

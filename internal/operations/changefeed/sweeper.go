@@ -15,7 +15,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/storage/changeindex"
-	"github.com/curlew-grid/tierkv/internal/tiering/quorumclock"
+	"github.com/curlew-grid/tierkv/internal/tiering/deletion"
 )
 
 const (
@@ -66,11 +66,11 @@ func (s *sweeper) getDeadline() time.Time { return s.Scheduler.Now().Add(request
 
 // listObjects returns the expired objects, and the size of the others.
 func (s *sweeper) listObjects(
-	state *system.State, isExpired func(uploadTime time.Time) bool, getDeadline func() time.Time,
+	state *system.State, isExpired func(name string, uploadTime time.Time) bool, getDeadline func() time.Time,
 ) (expired []string, keptBytes int64, _ error) {
 	for _, clusterID := range state.ListObjectClusters() {
 		err := s.Objects.VisitObjects(objstore.PriorityCollection, changeindex.GetObjectPrefix(clusterID), getDeadline, func(object objstore.ObjectInfo) {
-			if uploadTime, isValid := changeindex.ParseUploadTime(clusterID, object.Name); isValid && isExpired(uploadTime) {
+			if uploadTime, isValid := changeindex.ParseUploadTime(clusterID, object.Name); isValid && isExpired(object.Name, uploadTime) {
 				expired = append(expired, object.Name)
 			} else {
 				keptBytes += object.Size
@@ -89,7 +89,7 @@ func (s *sweeper) measureBytes(state *system.State) int64 {
 		return 0
 	}
 	deadline := s.Scheduler.Now().Add(listTimeout)
-	if _, byteCount, err := s.listObjects(state, func(time.Time) bool { return false }, func() time.Time { return deadline }); err == nil {
+	if _, byteCount, err := s.listObjects(state, func(string, time.Time) bool { return false }, func() time.Time { return deadline }); err == nil {
 		s.retainedBytes.Store(byteCount)
 	}
 	return s.retainedBytes.Load()
@@ -98,10 +98,9 @@ func (s *sweeper) measureBytes(state *system.State) int64 {
 // deleteExpiredObjects deletes nothing unless a majority of the clocks of the system range's members agree.
 func (s *sweeper) deleteExpiredObjects(state *system.State, members *keyspace.Descriptor) error {
 	now, isAgreed := s.options.Clock.ReadClocks([]*keyspace.Descriptor{members}).FindAgreement(members)
-	// The name of an object can be ahead of its upload by the error of the clocks.
-	cutoff, pinnedTime := state.FindFeedCutoff(now.Earliest), state.GetPinnedTime()
-	isExpired := func(uploadTime time.Time) bool {
-		return isAgreed && !state.Settings.GCPaused && uploadTime.UnixNano() < cutoff && uploadTime.Add(-quorumclock.MaxError).UnixNano() > pinnedTime
+	cutoff, rules := state.FindFeedCutoff(now.Earliest), deletion.GetRules(state)
+	isExpired := func(name string, uploadTime time.Time) bool {
+		return isAgreed && uploadTime.UnixNano() < cutoff && rules.Authorize([]string{name}) == nil
 	}
 	expired, keptBytes, err := s.listObjects(state, isExpired, s.getDeadline)
 	if err != nil {
@@ -112,8 +111,8 @@ func (s *sweeper) deleteExpiredObjects(state *system.State, members *keyspace.De
 		if err := s.options.RenewOwnership(s.getDeadline()); err != nil {
 			return err
 		}
-		// The settings may have changed during the listing, and a pin precedes the first renewal.
-		if replica, _ := s.Host.GetReplica(keyspace.SystemRangeID); !replica.IsLeader || keepsMoreChanges(replica.State.System, state) {
+		// The retention may have grown during the listing.
+		if replica, _ := s.Host.GetReplica(keyspace.SystemRangeID); !replica.IsLeader || hasLongerRetention(replica.State.System, state) {
 			return nil
 		}
 		if err := s.Objects.Delete(objstore.PriorityCollection, names, s.getDeadline()); objstore.IsPartialDelete(err) {
@@ -126,6 +125,6 @@ func (s *sweeper) deleteExpiredObjects(state *system.State, members *keyspace.De
 	return partialErr
 }
 
-func keepsMoreChanges(current, earlier *system.State) bool {
-	return current.Settings.GCPaused || current.Settings.GetFeedRetention() > earlier.Settings.GetFeedRetention() || current.GetPinnedTime() > earlier.GetPinnedTime()
+func hasLongerRetention(current, earlier *system.State) bool {
+	return current.Settings.GetFeedRetention() > earlier.Settings.GetFeedRetention()
 }

@@ -2,6 +2,7 @@ package importfile
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -59,6 +60,8 @@ func (r *objectReader) Read(output []byte) (int, error) {
 	return r.extent.Read(output)
 }
 
+var errUnconfirmedBody = errors.New("too few reads have returned this body")
+
 // readExtent returns a body that the object's checksum proves, or that several GETs agree on. An extent has no checksum
 // of its own, and a file of another program need not have any.
 func (r *objectReader) readExtent(length int64) ([]byte, error) {
@@ -68,13 +71,21 @@ func (r *objectReader) readExtent(length int64) ([]byte, error) {
 		requiredCount = 4
 	}
 	readCounts := map[uint32]int{}
+	verify := func(data []byte) error {
+		checksum := codec.ComputeChecksum(data)
+		readCounts[checksum]++
+		if r.attributes.ConfirmsBody(data) || readCounts[checksum] == requiredCount {
+			return nil
+		}
+		return errUnconfirmedBody
+	}
+	request := objstore.ReadRequest{Priority: objstore.PriorityCompaction, Name: r.name, Offset: r.offset, Length: length}
 	for range maxReadCount {
-		data, err := r.objects.Get(objstore.PriorityCompaction, r.name, r.offset, length, time.Now().Add(requestTimeout))
+		body, err := r.objects.ReadParts(request, time.Now().Add(requestTimeout))
 		if err != nil {
 			return nil, err
 		}
-		checksum := codec.ComputeChecksum(data)
-		if readCounts[checksum]++; r.attributes.ConfirmsBody(data) || readCounts[checksum] == requiredCount {
+		if data, err := body.GetPart(0, length, verify); err == nil {
 			return data, nil
 		}
 	}

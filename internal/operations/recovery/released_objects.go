@@ -75,10 +75,9 @@ func (s *service) readWholeObject(cold manifest.Manifest, stored manifest.Table)
 	name := s.GetObjectName(stored.Object)
 	_, err := s.Objects.Read(objstore.ReadRequest{
 		Priority: objstore.PriorityRead, Name: name, Length: -1,
-		Verify: func(data []byte) error {
-			body = data
-			return backup.VerifyObject(cold, stored, data)
-		},
+	}, func(data []byte) error {
+		body = data
+		return backup.VerifyObject(cold, stored, data)
 	}, s.getDeadline())
 	if !errors.Is(err, codec.ErrCorrupt) {
 		return body, err

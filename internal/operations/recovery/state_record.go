@@ -134,7 +134,7 @@ func (s *service) putStateSlot(slot stateSlot, data []byte, deadline time.Time) 
 	if err := s.Objects.PutIfVersion(objstore.PriorityUpload, slot.name, data, slot.version, deadline); err != nil {
 		return err
 	}
-	stored, err := s.Objects.Read(recoverypoint.NewRecordRequest(objstore.PriorityUpload, slot.name, 0, -1), deadline)
+	stored, err := recoverypoint.ReadRecord(s.Objects, objstore.PriorityUpload, slot.name, 0, -1, deadline)
 	if objstore.IsDamage(err) || err == nil && !bytes.Equal(stored, data) {
 		err = fmt.Errorf("%w: object %q differs from the %d bytes that were put", objstore.ErrConflict, slot.name, len(data))
 	}
@@ -150,7 +150,7 @@ func (s *service) readStateSlots(clusterID keyspace.ClusterID, deadline time.Tim
 		attributes, err := s.Objects.GetAttributes(objstore.PriorityUpload, slot.name, deadline)
 		var data []byte
 		if slot.version = attributes.Version; err == nil {
-			data, err = s.Objects.Read(recoverypoint.NewRecordRequest(objstore.PriorityUpload, slot.name, 0, -1), deadline)
+			data, err = recoverypoint.ReadRecord(s.Objects, objstore.PriorityUpload, slot.name, 0, -1, deadline)
 		}
 		if err == nil {
 			slot.state = new(system.State)

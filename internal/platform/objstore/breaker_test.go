@@ -37,7 +37,7 @@ func requireOutageRate(t *testing.T, failure error) {
 			client, endTime := objstore.NewClient(store, f, nil, objstore.ClientOptions{}), f.Now().Add(outageDuration)
 			requireNoError(t, sched.RunParallel(f, readerCount, readerCount, func(index int) error {
 				for ; f.Now().Before(endTime); f.Sleep(time.Second) {
-					_, _ = client.Get(objstore.PriorityRead, fmt.Sprint("refused", index%objectCount), 0, -1, endTime)
+					_, _ = readExtent(client, fmt.Sprint("refused", index%objectCount), 0, -1, endTime)
 				}
 				return nil
 			}))
@@ -58,7 +58,7 @@ func TestRefusalsFailNoReadThatTheStoreWouldServe(t *testing.T) {
 		store := &refusingStore{Store: f.store, scheduler: f, err: objstore.ErrMisconfigured}
 		client := objstore.NewClient(store, f, nil, objstore.ClientOptions{})
 		readObject := func(name string, timeout time.Duration) error {
-			_, err := client.Get(objstore.PriorityRead, name, 0, -1, f.Now().Add(timeout))
+			_, err := readExtent(client, name, 0, -1, f.Now().Add(timeout))
 			return err
 		}
 		openBreaker := func() {
@@ -89,7 +89,7 @@ func readRefusedObjects(f clientFixture, labelName string, endTime time.Time) (*
 	for range 100 {
 		f.Go(func() {
 			for ; f.Now().Before(endTime); f.Sleep(50 * time.Millisecond) {
-				_, _ = client.Get(objstore.PriorityRead, fmt.Sprint("refused", f.Random().IntN(10_000)), 0, -1, endTime)
+				_, _ = readExtent(client, fmt.Sprint("refused", f.Random().IntN(10_000)), 0, -1, endTime)
 			}
 		})
 	}
@@ -101,7 +101,7 @@ func TestManyRefusedObjectsDelayNoOtherRead(t *testing.T) {
 		endTime := f.Now().Add(5 * time.Second)
 		_, client := readRefusedObjects(f, "label", endTime)
 		for ; f.Now().Before(endTime); f.Sleep(330 * time.Millisecond) {
-			_, err := client.Get(objstore.PriorityRead, "other", 0, -1, f.Now().Add(10*time.Millisecond))
+			_, err := readExtent(client, "other", 0, -1, f.Now().Add(10*time.Millisecond))
 			requireNoError(t, err)
 		}
 	})

@@ -25,14 +25,14 @@ func runSimulated(t *testing.T, test func(f clientFixture)) {
 	t.Helper()
 	requireNoError(t, sched.NewSimulation(1).Run(func(process *sched.Process) {
 		f := clientFixture{Process: process, store: objstore.NewMemory(process), data: newRandomBytes(4096)}
-		f.client = objstore.NewClient(f.store, process, nil, objstore.ClientOptions{})
+		f.client = objstore.NewClient(f.store, process, nil, objstore.ClientOptions{AuthorizeDelete: allowDeletion})
 		requireNoError(t, f.store.Put("object", f.data, time.Time{}))
 		test(f)
 	}))
 }
 
 func (f clientFixture) getObject(priority objstore.Priority, timeout time.Duration) error {
-	_, err := f.client.Get(priority, "object", 0, 1, f.Now().Add(timeout))
+	_, err := f.client.Read(objstore.ReadRequest{Priority: priority, Name: "object", Offset: 0, Length: 1}, acceptAnyBody, f.Now().Add(timeout))
 	return err
 }
 
@@ -70,12 +70,15 @@ func TestVerifiedObjectSurvivesLateAndTruncatedPuts(t *testing.T) {
 func TestReadReportsDamageWithoutWaitingForDeadline(t *testing.T) {
 	runSimulated(t, func(f clientFixture) {
 		startTime := f.Now()
-		for expected, request := range map[error]objstore.ReadRequest{
-			objstore.ErrNotFound:  newVerifiedRequest("missing", f.data),
-			objstore.ErrTruncated: newVerifiedRequest("object", make([]byte, len(f.data)+1)),
-			codec.ErrCorrupt:      newVerifiedRequest("object", make([]byte, len(f.data))),
+		for expected, request := range map[error]struct {
+			name    string
+			content []byte
+		}{
+			objstore.ErrNotFound:  {"missing", f.data},
+			objstore.ErrTruncated: {"object", make([]byte, len(f.data)+1)},
+			codec.ErrCorrupt:      {"object", make([]byte, len(f.data))},
 		} {
-			_, err := f.client.Read(request, f.Now().Add(time.Hour))
+			_, err := readExpected(f.client, request.name, request.content, f.Now().Add(time.Hour))
 			if !errors.Is(err, expected) || !objstore.IsDamage(err) {
 				t.Errorf("error is %v, expected damage of class %v", err, expected)
 			}
@@ -89,7 +92,7 @@ func TestReadReportsDamageWithoutWaitingForDeadline(t *testing.T) {
 func TestCorruptTransfersAreNotDamage(t *testing.T) {
 	runSimulated(t, func(f clientFixture) {
 		f.store.SetFaults(objstore.Faults{PartialWriteRate: 1})
-		if _, err := f.client.Read(newVerifiedRequest("object", f.data), f.Now().Add(time.Minute)); err == nil || objstore.IsDamage(err) {
+		if _, err := readExpected(f.client, "object", f.data, f.Now().Add(time.Minute)); err == nil || objstore.IsDamage(err) {
 			t.Errorf("error is %v, expected one that does not blame the stored object", err)
 		}
 	})
@@ -99,13 +102,13 @@ func TestShortExtentIsCorruptOnlyIfStoredBytesAreBad(t *testing.T) {
 	runSimulated(t, func(f clientFixture) {
 		const length = 11
 		startTime := f.Now()
-		_, err := f.client.Read(newVerifiedRequest("object", make([]byte, length)), time.Time{})
+		_, err := readExpected(f.client, "object", make([]byte, length), time.Time{})
 		if elapsed := f.Now().Sub(startTime); !errors.Is(err, codec.ErrCorrupt) || elapsed > time.Second {
 			t.Errorf("error is %v after %v, expected corruption within 1s", err, elapsed)
 		}
 		f.store.SetFaults(objstore.Faults{PartialWriteRate: 0.9})
 		for range 1000 {
-			if _, err := f.client.Read(newVerifiedRequest("object", f.data[:length]), time.Time{}); objstore.IsDamage(err) {
+			if _, err := readExpected(f.client, "object", f.data[:length], time.Time{}); objstore.IsDamage(err) {
 				t.Fatalf("error is %v, expected one that does not blame the stored object", err)
 			}
 		}
@@ -176,7 +179,7 @@ func TestHedgingLowersTailWithinRequestBudget(t *testing.T) {
 			latencies := make([]time.Duration, readCount)
 			requireNoError(t, sched.RunParallel(f, readCount, 20, func(i int) error {
 				startTime := f.Now()
-				_, err := f.client.Read(objstore.ReadRequest{Name: "object", Length: 1, IsHedged: isHedged}, time.Time{})
+				_, err := f.client.Read(objstore.ReadRequest{Name: "object", Length: 1, IsHedged: isHedged}, acceptAnyBody, time.Time{})
 				latencies[i] = f.Now().Sub(startTime)
 				return err
 			}))

@@ -204,7 +204,7 @@ func checkPaging(t *testing.T, store objstore.Store) {
 	if pageCount := requireNames(t, store, "paging/", names); pageCount < 2 {
 		t.Errorf("%d objects came in %d page, expected several", len(names), pageCount)
 	}
-	client := objstore.NewClient(store, scheduler, nil, objstore.ClientOptions{AttemptTimeout: time.Minute})
+	client := objstore.NewClient(store, scheduler, nil, objstore.ClientOptions{AttemptTimeout: time.Minute, AuthorizeDelete: allowDeletion})
 	requireNoError(t, client.Delete(objstore.PriorityCollection, names[1:], getDeadline()))
 	requireNames(t, store, "paging/", names[:1])
 }

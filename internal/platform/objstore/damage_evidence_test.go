@@ -16,14 +16,14 @@ import (
 func TestRepeatedlyCorruptBodyIsNotDamage(t *testing.T) {
 	runSimulated(t, func(f clientFixture) {
 		f.store.SetFaults(objstore.Faults{CorruptedNamePart: "object"})
-		request := newVerifiedRequest("object", f.data)
+		request := newHedgedRequest("object", f.data)
 		request.Length = -1
-		if _, err := f.client.Read(request, time.Time{}); err == nil || objstore.IsDamage(err) {
+		if _, err := f.client.Read(request, expectContent(f.data), time.Time{}); err == nil || objstore.IsDamage(err) {
 			t.Errorf("error is %v, expected one that does not blame the stored object", err)
 		}
 		f.store.SetFaults(objstore.Faults{})
 		requireNoError(t, f.store.Put("object", f.data[:100], time.Time{}))
-		_, err := f.client.Read(request, time.Time{})
+		_, err := f.client.Read(request, expectContent(f.data), time.Time{})
 		requireErrorIs(t, err, codec.ErrCorrupt)
 	})
 }

@@ -88,10 +88,9 @@ func (c *call) deleteBatch(names []string) (failures []DeleteFailure, _ error) {
 	var refusal error
 	err := c.retryAttempt(func() error {
 		c.client.deletes.waitForTurn(c.client.scheduler, len(names))
-		if authorize := c.client.options.AuthorizeDelete; authorize != nil {
-			if refusal = authorize(c.deadline); refusal != nil {
-				return nil
-			}
+		refusal = c.authorizeDelete(names)
+		if refusal != nil {
+			return nil
 		}
 		err := c.sendDelete(names)
 		partial, isPartial := errors.AsType[*DeleteError](err)
@@ -115,6 +114,13 @@ func (c *call) deleteBatch(names []string) (failures []DeleteFailure, _ error) {
 		return nil, fmt.Errorf("delete %d objects starting with %q: %w", len(names), names[0], err)
 	}
 	return append(failures, ListDeleteFailures(names, err)...), nil
+}
+
+func (c *call) authorizeDelete(names []string) error {
+	if c.client.options.AuthorizeDelete == nil {
+		return errors.New("the client may delete no object, since it has no ClientOptions.AuthorizeDelete")
+	}
+	return c.client.options.AuthorizeDelete(names, c.deadline)
 }
 
 // sendDelete counts a request that has deleted some of names as a success of the store, unless it was throttled.

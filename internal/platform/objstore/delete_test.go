@@ -55,3 +55,12 @@ func TestBulkDeletesStayBelowWriteLimitOfS3(t *testing.T) {
 		}
 	})
 }
+
+func TestClientWithoutAuthorizerDeletesNothing(t *testing.T) {
+	runSimulated(t, func(f clientFixture) {
+		client := objstore.NewClient(f.store, f, nil, objstore.ClientOptions{})
+		if err := client.Delete(objstore.PriorityCollection, []string{"object"}, time.Time{}); err == nil || len(f.store.ListObjects("")) != 1 {
+			t.Errorf("the deletion returned %v, expected a refusal that leaves the object", err)
+		}
+	})
+}

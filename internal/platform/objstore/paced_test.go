@@ -20,7 +20,7 @@ func TestOnlyListedPrioritiesArePaced(t *testing.T) {
 	expected := newRandomBytes(1<<20 + 1)
 	requireNoError(t, client.PutVerified(objstore.PriorityUpload, "object", expected, getDeadline()))
 	for _, priority := range []objstore.Priority{objstore.PriorityUpload, objstore.PriorityRead} {
-		actual, err := client.Get(priority, "object", 0, int64(len(expected)), getDeadline())
+		actual, err := client.Read(objstore.ReadRequest{Priority: priority, Name: "object", Offset: 0, Length: int64(len(expected))}, acceptAnyBody, getDeadline())
 		if err != nil || !bytes.Equal(actual, expected) {
 			t.Fatalf("a get at priority %v returned %d other bytes and error %v", priority, len(actual), err)
 		}

@@ -114,13 +114,13 @@ func (c *call) verifyObject(name string, body putBody) (_ Version, isDamaged boo
 		isDamaged = attributes.Checksum != body.checksum
 	default:
 		request := ReadRequest{Priority: c.priority, Name: name, Length: attributes.Size, IsWholeObject: true}
-		request.Verify = func(stored []byte) error {
+		verify := func(stored []byte) error {
 			if !bytes.Equal(stored, data) {
 				return errDifferentBody
 			}
 			return nil
 		}
-		_, err = c.readVerified(request, func() ([]byte, error) { return c.getExtent(request) })
+		_, err = c.readVerified(request, verify, func() ([]byte, error) { return c.getExtent(request) })
 		isDamaged = errors.Is(err, codec.ErrCorrupt)
 	}
 	if isDamaged || IsDamage(err) {

@@ -34,38 +34,37 @@ type ReadRequest struct {
 	IsHedged bool
 	// SkipsAbsenceConfirmation returns the first ErrNotFound, for a caller that repeats the read in another way.
 	SkipsAbsenceConfirmation bool
-	// Verify, if set, checks the bytes. Unless the read is hedged, it runs last for the bytes that Read returns.
-	Verify func(data []byte) error
 }
 
-// Get is Read without hedging or verification.
-func (c *Client) Get(priority Priority, name string, offset, length int64, deadline time.Time) ([]byte, error) {
-	return c.Read(ReadRequest{Priority: priority, Name: name, Offset: offset, Length: length}, deadline)
-}
+// Verifier fails unless data is intact. The body of any GET can be corrupt, so no read returns bytes without one.
+type Verifier func(data []byte) error
 
-// Read returns an extent. It reads again when Verify fails; an error that wraps codec.ErrCorrupt means that the stored bytes are bad.
-func (c *Client) Read(request ReadRequest, deadline time.Time) ([]byte, error) {
+// Read returns an extent that has passed verify. Unless the read is hedged, verify runs last for those bytes.
+// It reads again when verify fails; an error that wraps codec.ErrCorrupt means that the stored bytes are bad.
+func (c *Client) Read(request ReadRequest, verify Verifier, deadline time.Time) ([]byte, error) {
 	if request.IsHedged {
 		var read SharedRead
-		read.Start(c, request, deadline, nil)
+		read.Start(c, request, verify, deadline, nil)
 		return read.Wait(time.Time{})
 	}
 	call := c.beginCall(request.Priority, deadline)
 	call.objectName = request.Name
-	return call.readVerified(request, func() ([]byte, error) { return call.getExtent(request) })
+	return call.readVerified(request, verify, func() ([]byte, error) { return call.getExtent(request) })
 }
 
-// readVerified repeats sendGet until its bytes pass request.Verify, or the call fails.
-func (c *call) readVerified(request ReadRequest, sendGet func() ([]byte, error)) (data []byte, err error) {
+// readVerified repeats sendGet until its bytes pass verify, or the call fails.
+func (c *call) readVerified(
+	request ReadRequest, verify Verifier, sendGet func() ([]byte, error),
+) (data []byte, err error) {
 	var badChecksum uint32
 	identicalCount := 0
 	err = c.retryAttempt(func() error {
 		// A repeated bad body is read again without backoff, so that damage is reported well before the deadline.
 		for {
-			if data, err = c.getConfirmingAbsence(request, sendGet); err != nil || request.Verify == nil {
+			if data, err = c.getConfirmingAbsence(request, sendGet); err != nil {
 				return err
 			}
-			cause := request.Verify(data)
+			cause := verify(data)
 			if cause == nil {
 				return nil
 			}

@@ -60,7 +60,7 @@ func TestArchivedObjectsDoNotOpenBreaker(t *testing.T) {
 	client := objstore.NewClient(store, newRealScheduler(t), nil, objstore.ClientOptions{})
 	const readCount = 40
 	for range readCount {
-		_, err := client.Get(objstore.PriorityRead, "archived", 0, 1, getDeadline())
+		_, err := readExtent(client, "archived", 0, 1, getDeadline())
 		if err == nil || objstore.IsDamage(err) || !strings.Contains(err.Error(), "archive tier") {
 			t.Fatalf("the error is %v, expected one that names the archive tier", err)
 		}

@@ -71,7 +71,7 @@ func TestDirectoryBucketListsPartialNames(t *testing.T) {
 			requireNoError(t, store.Put(fmt.Sprint(prefix, index), nil, getDeadline()))
 		}
 	}
-	client := objstore.NewClient(store, newRealScheduler(t), nil, objstore.ClientOptions{})
+	client := objstore.NewClient(store, newRealScheduler(t), nil, objstore.ClientOptions{AuthorizeDelete: allowDeletion})
 	for range 2 {
 		var names []string
 		addName := func(object objstore.ObjectInfo) { names = append(names, object.Name) }

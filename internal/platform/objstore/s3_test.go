@@ -120,21 +120,37 @@ func writeAndReadObject(client *objstore.Client, name string, data []byte, deadl
 	if err := client.PutVerified(objstore.PriorityUpload, name, data, deadline); err != nil {
 		return err
 	}
-	actual, err := client.Read(newVerifiedRequest(name, data), deadline)
+	actual, err := readExpected(client, name, data, deadline)
 	if err == nil && !bytes.Equal(actual, data) {
 		return fmt.Errorf("object %q was read with other bytes than were verified", name)
 	}
 	return err
 }
 
-func newVerifiedRequest(name string, expected []byte) objstore.ReadRequest {
-	return objstore.ReadRequest{Name: name, Length: int64(len(expected)), IsHedged: true, Verify: func(actual []byte) error {
+func expectContent(expected []byte) objstore.Verifier {
+	return func(actual []byte) error {
 		if !bytes.Equal(actual, expected) {
 			return errors.New("content differs")
 		}
 		return nil
-	}}
+	}
 }
+
+func newHedgedRequest(name string, expected []byte) objstore.ReadRequest {
+	return objstore.ReadRequest{Name: name, Length: int64(len(expected)), IsHedged: true}
+}
+
+func readExpected(client *objstore.Client, name string, expected []byte, deadline time.Time) ([]byte, error) {
+	return client.Read(newHedgedRequest(name, expected), expectContent(expected), deadline)
+}
+
+func acceptAnyBody([]byte) error { return nil }
+
+func readExtent(client *objstore.Client, name string, offset, length int64, deadline time.Time) ([]byte, error) {
+	return client.Read(objstore.ReadRequest{Name: name, Offset: offset, Length: length}, acceptAnyBody, deadline)
+}
+
+func allowDeletion([]string, time.Time) error { return nil }
 
 // BenchmarkS3sim includes the SDK's cost, since the client runs in the same process.
 func BenchmarkS3sim(b *testing.B) {

@@ -54,7 +54,7 @@ func TestSeaweedFSKeepsContract(t *testing.T) {
 func runOutageContract(t *testing.T, server *seaweedServer, store objstore.Store) {
 	client, content := objstore.NewClient(store, sched.NewReal(), nil, objstore.ClientOptions{}), newRandomBytes(1<<20)
 	readObject := func(name string, deadline time.Time) error {
-		data, err := client.Get(objstore.PriorityRead, name, 100, 4096, deadline)
+		data, err := readExtent(client, name, 100, 4096, deadline)
 		if objstore.IsDamage(err) || err == nil && !bytes.Equal(data, content[100:][:4096]) {
 			t.Fatalf("the read of object %q gave %d wrong bytes and error %v", name, len(data), err)
 		}
@@ -82,7 +82,7 @@ func runDeleteMarkerContract(t *testing.T, server *seaweedServer, config objstor
 		Bucket: &config.Bucket, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
 	})
 	requireNoError(t, err)
-	client, names := objstore.NewClient(newS3Store(t, config), sched.NewReal(), nil, objstore.ClientOptions{}), make([]string, 1020)
+	client, names := objstore.NewClient(newS3Store(t, config), sched.NewReal(), nil, objstore.ClientOptions{AuthorizeDelete: allowDeletion}), make([]string, 1020)
 	deadline := time.Now().Add(5 * time.Minute)
 	for index := range names {
 		names[index] = fmt.Sprintf("versioned/files/%04d", index)

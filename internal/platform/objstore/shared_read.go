@@ -24,6 +24,7 @@ type ReadOwner interface {
 // reused. A waiter sends the hedge, so a read that needs none takes no further task.
 type SharedRead struct {
 	request ReadRequest
+	verify  Verifier
 	owner   ReadOwner
 	// call is copied by each task.
 	call      call
@@ -38,7 +39,8 @@ type SharedRead struct {
 }
 
 // Start begins the read, and gives the caller a hold on it. It never blocks. owner may be nil if that is not released.
-func (r *SharedRead) Start(client *Client, request ReadRequest, deadline time.Time, owner ReadOwner) {
+func (r *SharedRead) Start(client *Client, request ReadRequest, verify Verifier, deadline time.Time, owner ReadOwner) {
+	r.verify = verify
 	r.request, r.owner, r.call = request, owner, client.beginCall(request.Priority, deadline)
 	r.call.objectName = request.Name
 	if request.IsHedged {
@@ -86,7 +88,7 @@ func (r *SharedRead) Wait(deadline time.Time) ([]byte, error) {
 
 func (r *SharedRead) runAttempts() {
 	call := r.call
-	r.finishRead(call.readVerified(r.request, func() ([]byte, error) {
+	r.finishRead(call.readVerified(r.request, r.verify, func() ([]byte, error) {
 		if r.isFinished.Load() {
 			return nil, errSuperseded
 		}
@@ -115,7 +117,7 @@ func (r *SharedRead) startHedge() {
 	client.hedgeCount.Inc()
 	r.Acquire()
 	client.scheduler.Go(func() {
-		if data, err := r.sendGet(r.call, slot); err == nil && (r.request.Verify == nil || r.request.Verify(data) == nil) {
+		if data, err := r.sendGet(r.call, slot); err == nil && r.verify(data) == nil {
 			r.finishRead(data, nil)
 		}
 		r.Release()

@@ -27,7 +27,7 @@ func TestReusedReadFinishesOnceWithItsOwnBytes(t *testing.T) {
 		for i := range 2000 {
 			expected := f.data[i:][:2048]
 			request := objstore.ReadRequest{Name: "object", Offset: int64(i), Length: 2048, IsHedged: true}
-			read.Start(f.client, request, time.Time{}, read)
+			read.Start(f.client, request, acceptAnyBody, time.Time{}, read)
 			data, err := read.Wait(f.Now().Add(400 * time.Millisecond))
 			if err != nil {
 				timeoutCount++
@@ -51,7 +51,7 @@ func TestS3ReadsIntoTheCallersBuffer(t *testing.T) {
 	requireNoError(t, store.Put("object", expected, getDeadline()))
 	client := objstore.NewClient(store, sched.NewReal(), nil, objstore.ClientOptions{})
 	request := objstore.ReadRequest{Name: "object", Offset: 10_000, Length: 90_000, Buffer: buffer}
-	data, err := client.Read(request, getDeadline())
+	data, err := client.Read(request, acceptAnyBody, getDeadline())
 	if requireNoError(t, err); !bytes.Equal(data, expected[10_000:]) || &data[0] != &buffer[0] {
 		t.Error("Read did not return the extent in request.Buffer")
 	}

@@ -60,7 +60,7 @@ func TestThrottledObjectsDoNotFailReadsOfOthers(t *testing.T) {
 				for isLast := false; !isLast; {
 					isLast = f.Now().After(endTime)
 					name := fmt.Sprint("throttled", f.Random().Int64N(int64(test.objectCount)))
-					_, err = f.client.Get(objstore.PriorityRead, name, 0, 1, f.Now().Add(10*time.Second))
+					_, err = readExtent(f.client, name, 0, 1, f.Now().Add(10*time.Second))
 				}
 				return err
 			}))
@@ -99,7 +99,7 @@ func TestRateLimitedPrefixDoesNotFailReadsOfOtherObjects(t *testing.T) {
 					if index < healthyReaderCount {
 						err = f.getObject(objstore.PriorityRead, 5*time.Second)
 					} else {
-						_, _ = f.client.Get(objstore.PriorityRead, fmt.Sprint("throttled", f.Random().IntN(test.objectCount)), 0, 1, f.Now().Add(10*time.Second))
+						_, _ = readExtent(f.client, fmt.Sprint("throttled", f.Random().IntN(test.objectCount)), 0, 1, f.Now().Add(10*time.Second))
 					}
 				}
 				return err
@@ -138,7 +138,7 @@ func TestOverloadedPrefixDoesNotDelayOtherReads(t *testing.T) {
 			f.store.SetFaults(objstore.Faults{LatencyP50: latency})
 			client := objstore.NewClient(overloadedPrefixStore{f.store, f, test.latency, test.err}, f, nil, objstore.ClientOptions{})
 			readObject := func(number int) error {
-				_, err := client.Get(objstore.PriorityRead, fmt.Sprintf("data/%06x", number), 0, 1, f.Now().Add(10*time.Second))
+				_, err := readExtent(client, fmt.Sprintf("data/%06x", number), 0, 1, f.Now().Add(10*time.Second))
 				return err
 			}
 			endTime := f.Now().Add(90 * time.Second)
@@ -171,7 +171,7 @@ func TestSporadicThrottlingIsNotReported(t *testing.T) {
 			if client.IsThrottled() {
 				return fmt.Errorf("IsThrottled is true at read %d", index)
 			}
-			_, err := client.Get(objstore.PriorityRead, fmt.Sprintf("data/%08x", f.Random().Uint32()), 0, 1, time.Time{})
+			_, err := readExtent(client, fmt.Sprintf("data/%08x", f.Random().Uint32()), 0, 1, time.Time{})
 			return err
 		}))
 	})

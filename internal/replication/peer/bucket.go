@@ -160,19 +160,24 @@ func (m *Manager) readRecord(object objstore.ObjectInfo, baseName string) (posit
 	if !strings.HasPrefix(baseName, witnessNamePrefix) || object.Size != witnessObjectSize {
 		return position{}, nil
 	}
-	data, err := m.options.ObjectStore.Get(object.Name, 0, -1, m.getBucketDeadline())
+	body, err := objstore.ReadOnce(m.options.ObjectStore, object.Name, m.getBucketDeadline())
 	if err != nil {
 		return position{}, err
 	}
-	if len(data) != witnessObjectSize {
+	if body.GetSize() != witnessObjectSize {
 		// A truncated upload can have replaced the object since it was listed, and no retry would then succeed.
 		attributes, err := m.options.ObjectStore.GetAttributes(object.Name, m.getBucketDeadline())
 		if err == nil && attributes.Size == witnessObjectSize {
-			err = fmt.Errorf("the body has %d of %d bytes", len(data), attributes.Size)
+			err = fmt.Errorf("the body has %d of %d bytes", body.GetSize(), attributes.Size)
 		}
 		return position{}, err
 	}
-	return decodeWitnessObject(data)
+	var witnessed position
+	err = body.Verify(func(data []byte) (err error) {
+		witnessed, err = decodeWitnessObject(data)
+		return err
+	})
+	return witnessed, err
 }
 
 // WasSuspected reports whether the bucket shows that another node has suspected this one since its start.

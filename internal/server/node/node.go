@@ -18,6 +18,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/cluster/bootstrap"
 	"github.com/curlew-grid/tierkv/internal/cluster/ownership"
 	"github.com/curlew-grid/tierkv/internal/platform/admission"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/parallelism"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
@@ -179,6 +180,14 @@ func (n *Node) GetHost() nodeapi.Host {
 func (n *Node) IsOwner() bool {
 	m := n.member.Load()
 	return m != nil && m.guard.IsOwner()
+}
+
+// GetObjectClient returns nil until the node is a member.
+func (n *Node) GetObjectClient() *objstore.Client {
+	if m := n.member.Load(); m != nil {
+		return m.objects
+	}
+	return nil
 }
 
 // GetNodeID returns zero until the node has joined a cluster.

@@ -62,18 +62,18 @@ func (s *Store) ReadFile(id engine.FileID, buffer []byte, offset int64, isBackgr
 		request.Priority, deadline = objstore.PriorityUpload, time.Time{}
 	}
 	request.Offset, request.Length = findPages(offset, int64(len(buffer)))
-	request.Verify = func(pages []byte) error { return decodePages(buffer, pages, offset%payloadSize) }
-	_, err := s.Objects.Read(request, deadline)
+	verifyPages := func(pages []byte) error { return decodePages(buffer, pages, offset%payloadSize) }
+	_, err := s.Objects.Read(request, verifyPages, deadline)
 	if errors.Is(err, codec.ErrCorrupt) {
 		// The verdict discards a replica, and only for a whole object can the client rule out corrupt transfers.
 		whole := objstore.ReadRequest{Priority: request.Priority, Name: request.Name, Length: -1}
-		whole.Verify = func(data []byte) error {
+		verifyWhole := func(data []byte) error {
 			if end := request.Offset + request.Length; end <= int64(len(data)) {
-				return request.Verify(data[request.Offset:end])
+				return verifyPages(data[request.Offset:end])
 			}
 			return objstore.ErrTruncated
 		}
-		_, err = s.Objects.Read(whole, deadline)
+		_, err = s.Objects.Read(whole, verifyWhole, deadline)
 	}
 	if objstore.IsDamage(err) {
 		return fmt.Errorf("%w: %w", codec.ErrCorrupt, err)

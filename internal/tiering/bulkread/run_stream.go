@@ -99,8 +99,8 @@ func (s *runStream) mayHaveSelectedKeys(reference *manifest.Reference, span keys
 }
 
 func (s *runStream) readTable(t *manifest.Table, offset, length int64, verify func([]byte) error) ([]byte, error) {
-	request := objstore.ReadRequest{Priority: s.store.Priority, Name: s.index.GetObjectName(t.Object), Offset: t.Offset + offset, Length: length, Verify: verify}
-	return s.store.Objects.Read(request, s.store.Scheduler.Now().Add(requestTimeout))
+	request := objstore.ReadRequest{Priority: s.store.Priority, Name: s.index.GetObjectName(t.Object), Offset: t.Offset + offset, Length: length}
+	return s.store.Objects.Read(request, verify, s.store.Scheduler.Now().Add(requestTimeout))
 }
 
 func (s *runStream) getMetadata(t *manifest.Table) (table.Metadata, error) {

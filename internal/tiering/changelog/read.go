@@ -242,12 +242,11 @@ func (r *Reader) readExtent(segment *changeindex.Segment) ([]byte, error) {
 	}
 	stored, err := s.Objects.Read(objstore.ReadRequest{
 		Priority: objstore.PriorityRead, Name: extent.Object.GetName(s.ClusterID), Offset: extent.Offset, Length: extent.Size,
-		Verify: func(data []byte) error {
-			if checksum := codec.ComputeChecksum(data); checksum != extent.Checksum {
-				return fmt.Errorf("%w: a segment has checksum %08x, expected %08x", codec.ErrCorrupt, checksum, extent.Checksum)
-			}
-			return nil
-		},
+	}, func(data []byte) error {
+		if checksum := codec.ComputeChecksum(data); checksum != extent.Checksum {
+			return fmt.Errorf("%w: a segment has checksum %08x, expected %08x", codec.ErrCorrupt, checksum, extent.Checksum)
+		}
+		return nil
 	}, s.Scheduler.Now().Add(getTimeout))
 	if err != nil {
 		return nil, err

@@ -108,8 +108,8 @@ func (r *Reader) shouldHedge(length int64) bool {
 // startFetch reads blocks, or without any a piece of metadata, on its own task, or joins the task that is reading the
 // same extent. It never blocks. The caller releases the fetch.
 func (r *Reader) startFetch(
-	start blockcache.Key, request objstore.ReadRequest, blocks table.BlockList, cache *blockcache.Cache,
-	keyHash uint64, deadline time.Time,
+	start blockcache.Key, request objstore.ReadRequest, blocks table.BlockList, verifyMetadata objstore.Verifier,
+	cache *blockcache.Cache, keyHash uint64, deadline time.Time,
 ) (*fetch, error) {
 	key := extent{start, request.Length}
 	r.fetchMutex.Lock()
@@ -127,11 +127,13 @@ func (r *Reader) startFetch(
 	}
 	started := fetchPool.Get().(*fetch)
 	started.reader, started.extent, started.cache, started.keyHash = r, key, cache, keyHash
-	if started.blocks = append(started.blocks[:0], blocks...); len(blocks) > 0 {
-		request.Verify = started.verifyBlocks
+	started.blocks = append(started.blocks[:0], blocks...)
+	verify := verifyMetadata
+	if len(blocks) > 0 {
+		verify = started.verifyBlocks
 	}
 	r.fetches[key] = started
-	started.Start(r.services.Objects, request, deadline, started)
+	started.Start(r.services.Objects, request, verify, deadline, started)
 	return started, nil
 }
 
@@ -142,7 +144,7 @@ func (r *Reader) fetchBlocks(
 	offset, length := blocks.GetExtent()
 	request := r.newReadRequest(t, offset, length, objstore.PriorityRead)
 	request.IsHedged = mayHedge && r.shouldHedge(length)
-	return r.startFetch(getCacheKey(t, offset), request, blocks, cache, keyHash, deadline)
+	return r.startFetch(getCacheKey(t, offset), request, blocks, nil, cache, keyHash, deadline)
 }
 
 // readCachedBlock is readBlock without the bucket.

@@ -22,12 +22,11 @@ func (r *Reader) Locate(m manifest.Manifest, key []byte, deadline time.Time) ([]
 	var location Location
 	value, presence, err := r.searchRuns(m, key, deadline, nil, func(t *manifest.Table, block table.Block) ([]byte, error) {
 		request := r.newReadRequest(t, block.Offset, block.Length, objstore.PriorityRead)
-		request.Verify = block.Verify
 		location = Location{ObjectName: request.Name, Offset: request.Offset, Length: request.Length}
 		if location.IsCached = r.isBlockCached(t, block); location.IsCached {
 			return r.readBlock(t, block, key, false, new([]byte), deadline)
 		}
-		return r.services.Objects.Read(request, deadline)
+		return r.services.Objects.Read(request, block.Verify, deadline)
 	})
 	if presence == table.Absent && err == nil {
 		location = Location{}

@@ -48,17 +48,17 @@ func (r *Reader) GetMetadata(t manifest.Table, priority objstore.Priority, deadl
 		r.discardRecord(r.metadataCache, getMetadataKey(&t), err)
 	}
 	r.metrics.metadataFromBucket.Inc()
-	data, err := r.services.Objects.Read(r.newMetadataRequest(&t, priority), deadline)
+	request, verify := r.newMetadataRequest(&t, priority)
+	data, err := r.services.Objects.Read(request, verify, deadline)
 	if err != nil {
 		return table.Metadata{}, err
 	}
 	return table.ParseMetadata(t.Info, data)
 }
 
-func (r *Reader) newMetadataRequest(t *manifest.Table, priority objstore.Priority) objstore.ReadRequest {
+func (r *Reader) newMetadataRequest(t *manifest.Table, priority objstore.Priority) (objstore.ReadRequest, objstore.Verifier) {
 	request := r.newReadRequest(t, t.Info.GetMetadataOffset(), t.Info.MetadataSize, priority)
-	request.Verify = func(data []byte) error { return verifyMetadata(t, data) }
-	return request
+	return request, func(data []byte) error { return verifyMetadata(t, data) }
 }
 
 func verifyMetadata(t *manifest.Table, data []byte) error {
@@ -127,13 +127,14 @@ func (s *pageSource) readRecord(key blockcache.Key, offset int64, page table.Blo
 
 func (s *pageSource) downloadPage(page table.Block) (pagecache.Page, error) {
 	r, t := s.reader, s.table
-	recordKey, request := getMetadataKey(t), r.newMetadataRequest(t, objstore.PriorityRead)
+	recordKey := getMetadataKey(t)
+	request, verify := r.newMetadataRequest(t, objstore.PriorityRead)
 	if t.Info.MetadataSize > max(maxWholeDownloadSize, page.Length) {
 		recordKey, request = getPageKey(t, page), r.newReadRequest(t, page.Offset, page.Length, objstore.PriorityRead)
-		request.Verify = page.Verify
+		verify = page.Verify
 	}
 	request.IsHedged = r.shouldHedge(request.Length)
-	download, err := r.startFetch(recordKey, request, nil, r.metadataCache, 0, s.deadline)
+	download, err := r.startFetch(recordKey, request, nil, verify, r.metadataCache, 0, s.deadline)
 	if err != nil {
 		return pagecache.Page{}, err
 	}

@@ -31,8 +31,7 @@ type uncachedSource struct {
 
 func (s uncachedSource) readBlock(t *manifest.Table, block table.Block) ([]byte, error) {
 	request := s.reader.newReadRequest(t, block.Offset, block.Length, objstore.PriorityCompaction)
-	request.Verify = block.Verify
-	return s.reader.services.Objects.Read(request, s.deadline)
+	return s.reader.services.Objects.Read(request, block.Verify, s.deadline)
 }
 
 func (s uncachedSource) ReadBlock(cursor *table.Cursor) ([]byte, error) {

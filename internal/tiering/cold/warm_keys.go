@@ -146,9 +146,8 @@ func (r *Reader) warmKey(runs manifest.Manifest, key []byte, buffer *[]byte) {
 		isPopular := !r.blockCache.HasFilled() || r.popularity.recordRead(cacheKey, xxh3.Hash(key), r.services.Scheduler.Now()) == repeatedRead
 		if block.Length <= limit/announcementDivisor && isPopular && r.services.Objects.GetRecentFailure() == nil && r.hotKeys.warmingGetCount.Add(1) <= maxWarmingGetCount {
 			request := r.newReadRequest(t, block.Offset, block.Length, objstore.PriorityWarming)
-			request.Verify = block.Verify
 			r.services.Scheduler.Go(func() {
-				if stored, err := r.services.Objects.Read(request, deadline); err == nil {
+				if stored, err := r.services.Objects.Read(request, block.Verify, deadline); err == nil {
 					r.blockCache.Put(cacheKey, stored)
 					r.metrics.warmedBlockBytes.Add(float64(len(stored)))
 				}

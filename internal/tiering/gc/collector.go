@@ -31,6 +31,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 	"github.com/curlew-grid/tierkv/internal/storage/manifest"
 	"github.com/curlew-grid/tierkv/internal/tiering"
+	"github.com/curlew-grid/tierkv/internal/tiering/deletion"
 	"github.com/curlew-grid/tierkv/internal/tiering/recoverypoint"
 )
 
@@ -51,7 +52,7 @@ const (
 )
 
 var (
-	errPaused = errors.New("garbage collection is paused by the setting gc_paused")
+	errPaused = deletion.ErrPaused
 	errBusy   = kv.NewError(kv.StatusRetry, "another collection cycle or system leader has begun")
 )
 

@@ -1,13 +1,17 @@
 package gc
 
 import (
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/replication/fencing"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/tiering/deletion"
 )
 
 // A moved cluster cannot tell whether it is a copy, whose original still references the objects from before the
@@ -30,19 +34,20 @@ func (c *collector) serveUnpinObjects(_ nodeapi.RangeTarget, request fencing.Req
 	return kv.Empty{}, err
 }
 
-// keepPinnedObjects must precede selectGarbage. Until then, garbage holds only overflow objects, which have no epoch.
+// selectDeletable removes from names those that the deletion would refuse.
+func selectDeletable(state *system.State, names []string) []string {
+	rules := deletion.GetRules(state)
+	return slices.DeleteFunc(names, func(name string) bool { return rules.CheckObject(name) != nil })
+}
+
+// keepPinnedObjects must precede selectGarbage. Until then, garbage holds only overflow objects.
 func (f *findings) keepPinnedObjects(state *system.State) {
-	if state.PinnedEpoch == 0 {
-		return
+	rules := deletion.GetRules(state)
+	isPinned := func(object objstore.ObjectInfo) bool {
+		return errors.Is(rules.CheckObject(object.Name), deletion.ErrPinned)
 	}
-	pinned, unpinned := f.garbage, []listedObject(nil)
-	for _, object := range f.unreferenced {
-		if object.id.GCEpoch <= state.PinnedEpoch {
-			pinned = append(pinned, object.getInfo())
-		} else {
-			unpinned = append(unpinned, object)
-		}
-	}
-	f.garbage, f.unreferenced = nil, unpinned
-	f.report.PinnedObjects = len(pinned)
+	objectCount := len(f.garbage) + len(f.unreferenced)
+	f.garbage = slices.DeleteFunc(f.garbage, isPinned)
+	f.unreferenced = slices.DeleteFunc(f.unreferenced, func(object listedObject) bool { return isPinned(object.getInfo()) })
+	f.report.PinnedObjects = objectCount - len(f.garbage) - len(f.unreferenced)
 }

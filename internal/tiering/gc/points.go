@@ -153,8 +153,7 @@ func (c *collector) publishPoint(
 		return nil, err
 	}
 	// The original of a pinned cluster still lists its points, whose data objects are pinned too.
-	pinned := recoverypoint.SelectPointsUpTo(state, names, state.PinnedEpoch)
-	err = c.points.DeleteDropped(names, slices.Concat(pinned, found.lastCopies, state.Recovery.Points))
+	err = c.points.DeleteDropped(selectDeletable(state, names), slices.Concat(found.lastCopies, state.Recovery.Points))
 	if objstore.IsPartialDelete(err) {
 		// The publication record already hides the dropped points, so their data objects may be deleted.
 		found.pointDeletionErr, err = fmt.Errorf("delete the dropped recovery points: %w", err), nil
@@ -236,11 +235,16 @@ func (c *collector) selectGarbage(found *findings, points []system.RecoveryPoint
 func (c *collector) mayHoldKeys(object objstore.ObjectInfo, spans []keyspace.Span) bool {
 	for length := int64(directoryReadSize); ; length *= 16 {
 		offset := max(0, object.Size-length)
-		data, err := c.Objects.Get(objstore.PriorityCollection, object.Name, offset, object.Size-offset, c.getDeadline())
+		request := objstore.ReadRequest{Priority: objstore.PriorityCollection, Name: object.Name, Offset: offset, Length: object.Size - offset}
+		body, err := c.Objects.ReadParts(request, c.getDeadline())
 		if err != nil {
 			return true
 		}
-		entries, err := manifest.DecodeDirectoryAt(data, offset)
+		var entries []manifest.DirectoryEntry
+		err = body.Verify(func(data []byte) (err error) {
+			entries, err = manifest.DecodeDirectoryAt(data, offset)
+			return err
+		})
 		if err == nil {
 			return slices.ContainsFunc(entries, func(entry manifest.DirectoryEntry) bool {
 				return slices.ContainsFunc(spans, entry.Span.Overlaps)

@@ -89,12 +89,16 @@ func (p *purger) clipToTables(spans []keyspace.Span, t manifest.Table) (clipped 
 	if offset == t.ObjectSize {
 		return spans, nil
 	}
-	deadline := p.Scheduler.Now().Add(requestTimeout)
-	data, err := p.Objects.Get(objstore.PriorityCollection, p.GetObjectName(t.Object), offset, t.ObjectSize-offset, deadline)
+	var entries []manifest.DirectoryEntry
+	_, err := p.Objects.Read(objstore.ReadRequest{
+		Priority: objstore.PriorityCollection, Name: p.GetObjectName(t.Object), Offset: offset, Length: t.ObjectSize - offset,
+	}, func(data []byte) (err error) {
+		entries, err = manifest.DecodeDirectoryAt(data, offset)
+		return err
+	}, p.Scheduler.Now().Add(requestTimeout))
 	if err != nil {
 		return nil, err
 	}
-	entries, err := manifest.DecodeDirectoryAt(data, offset)
 	for _, entry := range entries {
 		for _, span := range spans {
 			if span.Overlaps(entry.Span) {
@@ -102,7 +106,7 @@ func (p *purger) clipToTables(spans []keyspace.Span, t manifest.Table) (clipped 
 			}
 		}
 	}
-	return clipped, err
+	return clipped, nil
 }
 
 // mayPrecedePurge allows one epoch for a job that read its input before the erasure.

@@ -74,11 +74,9 @@ func (c *collector) keepSnapshotObjects(state *system.State, content []snapshots
 		return err
 	}
 	c.reportSnapshotUsage(state, usage, &found.report)
-	if state.PinnedEpoch != 0 {
-		// Content has no epoch, like an overflow object.
-		return nil
-	}
-	if err := store.DeleteUnusedObjects(catalog, content, kept); err != nil && found.pointDeletionErr == nil {
+	names := selectDeletable(state, snapshotstore.ListUnusedObjects(catalog, content, kept))
+	err = c.Objects.Delete(objstore.PriorityCollection, names, c.getDeadline())
+	if err != nil && found.pointDeletionErr == nil {
 		found.pointDeletionErr = fmt.Errorf("delete the manifests of deleted snapshots: %w", err)
 	}
 	return nil

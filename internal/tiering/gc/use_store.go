@@ -137,8 +137,8 @@ func (s *useStore) readExtent(name string, extent segmentExtent) ([]byte, error)
 		}
 		return nil
 	}
-	request := objstore.ReadRequest{Priority: objstore.PriorityCollection, Name: name, Offset: extent.offset, Length: extent.length, Verify: verify}
-	data, err := s.Objects.Read(request, s.getDeadline())
+	request := objstore.ReadRequest{Priority: objstore.PriorityCollection, Name: name, Offset: extent.offset, Length: extent.length}
+	data, err := s.Objects.Read(request, verify, s.getDeadline())
 	if errors.Is(err, objstore.ErrNotFound) {
 		// A later cycle has dropped this cycle's point.
 		return nil, fmt.Errorf("%w: %w", errBusy, err)

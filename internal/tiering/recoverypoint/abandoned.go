@@ -102,8 +102,8 @@ func (s Store) readAbandonedNames(clusterID keyspace.ClusterID) (names []string,
 	if isStored, err := s.hasObject(name); !isStored {
 		return nil, err
 	}
-	request := objstore.ReadRequest{Priority: s.Priority, Name: name, Length: -1, Verify: verifyRecord}
-	data, err := s.Objects.Read(request, s.getDeadline())
+	request := objstore.ReadRequest{Priority: s.Priority, Name: name, Length: -1}
+	data, err := s.Objects.Read(request, verifyRecord, s.getDeadline())
 	if err == nil {
 		err = decodeRecord(data, &names)
 	}

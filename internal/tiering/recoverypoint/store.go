@@ -3,8 +3,10 @@ package recoverypoint
 import (
 	"errors"
 	"fmt"
+	"math"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/codec"
@@ -53,8 +55,8 @@ type Store struct {
 func (s Store) getDeadline() time.Time { return s.Scheduler.Now().Add(requestTimeout) }
 
 func (s Store) readRecord(name string, offset, length int64) ([]byte, error) {
-	request := objstore.ReadRequest{Priority: s.Priority, Name: name, Offset: offset, Length: length, Verify: verifyRecord}
-	data, err := s.Objects.Read(request, s.getDeadline())
+	request := objstore.ReadRequest{Priority: s.Priority, Name: name, Offset: offset, Length: length}
+	data, err := s.Objects.Read(request, verifyRecord, s.getDeadline())
 	if isUnreadable(err) {
 		err = fmt.Errorf("%w; if the object stays unreadable, delete it so that an earlier point takes its place", err)
 	}
@@ -116,17 +118,20 @@ func (s Store) ListObjectNames(state *system.State) (names []string, _ error) {
 	return names, nil
 }
 
-// SelectPointsUpTo returns the identities of the points with IDs up to lastID whose summaries are in names, from ListObjectNames.
-func SelectPointsUpTo(state *system.State, names []string, lastID keyspace.GCEpoch) (points []system.RecoveryPoint) {
-	for _, clusterID := range state.ListObjectClusters() {
-		for _, name := range names {
-			point := system.RecoveryPoint{ClusterID: clusterID}
-			if _, err := fmt.Sscanf(name, getSummaryPrefix(clusterID)+"%d-%x", &point.ID, &point.Nonce); err == nil && point.ID <= lastID {
-				points = append(points, point)
-			}
+// ParsePointID returns the ID of the point to which a name from ListObjectNames belongs, and false for any other name.
+func ParsePointID(clusterID keyspace.ClusterID, name string) (id keyspace.GCEpoch, isValid bool) {
+	for _, prefix := range []string{getSummaryPrefix(clusterID), getPartPrefix(clusterID), getPublicationPrefix(clusterID)} {
+		if !strings.HasPrefix(name, prefix) {
+			continue
 		}
+		var nonce uint64
+		_, err := fmt.Sscanf(name, prefix+"%d-%x", &id, &nonce)
+		if prefix == getPublicationPrefix(clusterID) {
+			id = math.MaxUint64 - id
+		}
+		return id, err == nil
 	}
-	return points
+	return 0, false
 }
 
 // DeleteDropped deletes those of names, from ListObjectNames, that belong to none of the kept points.

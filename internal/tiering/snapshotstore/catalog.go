@@ -73,7 +73,7 @@ func (s Store) getDeadline() time.Time {
 }
 
 func (s Store) readRecord(name string, offset, length int64, value any) error {
-	data, err := s.Objects.Read(recoverypoint.NewRecordRequest(s.Priority, name, offset, length), s.getDeadline())
+	data, err := recoverypoint.ReadRecord(s.Objects, s.Priority, name, offset, length, s.getDeadline())
 	if err != nil {
 		return err
 	}
@@ -234,17 +234,21 @@ func (s Store) ListContent(clusterIDs []keyspace.ClusterID) (objects []ContentOb
 	return objects, nil
 }
 
-// DeleteUnusedObjects deletes the publication records of the deleted snapshots of catalog, and the objects of content
+// IsDeletableName reports whether name is that of a publication record or content object of the cluster.
+// A deletion record stays for ever.
+func IsDeletableName(clusterID keyspace.ClusterID, name string) bool {
+	isPublication := strings.HasPrefix(name, getCatalogPrefix(clusterID)) && !strings.HasSuffix(name, deletionSuffix)
+	return isPublication || strings.HasPrefix(name, getContentPrefix(clusterID))
+}
+
+// ListUnusedObjects returns the publication records of the deleted snapshots of catalog, and the objects of content
 // that belong to none of kept.
-func (s Store) DeleteUnusedObjects(catalog Catalog, content []ContentObject, kept []Location) error {
+func ListUnusedObjects(catalog Catalog, content []ContentObject, kept []Location) []string {
 	names := slices.Clone(catalog.obsoleteNames)
 	for _, object := range content {
 		if !slices.Contains(kept, object.Location) {
 			names = append(names, object.Name)
 		}
 	}
-	if len(names) == 0 {
-		return nil
-	}
-	return s.Objects.Delete(s.Priority, names, s.getDeadline())
+	return names
 }
