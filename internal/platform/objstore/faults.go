@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"net/http"
 	"strings"
 	"sync"
 	"time"
@@ -170,7 +169,7 @@ func (f *FaultInjector) DecideRequest(operation Operation, name string, now time
 		decision.Latency = time.Duration(float64(f.faults.LatencyP50) * math.Exp(sigma*random.NormFloat64()))
 	}
 	if part := f.faults.ExpiringNamePart; part != "" && strings.Contains(name, part) {
-		expiryDate := now.UTC().Truncate(24*time.Hour).AddDate(0, 0, 2).Format(http.TimeFormat)
+		expiryDate := now.UTC().Truncate(24*time.Hour).AddDate(0, 0, 2).Format("Mon, 02 Jan 2006 15:04:05 GMT")
 		decision.Expiration = fmt.Sprintf(`expiry-date=%q, rule-id="injected"`, expiryDate)
 	}
 	isPartial := random.Float64() < f.faults.PartialWriteRate

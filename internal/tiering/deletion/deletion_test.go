@@ -17,7 +17,9 @@ func TestAuthorizeClassifiesEachKindOfObject(t *testing.T) {
 	const pinnedEpoch, pinnedSeconds = 7, 1_800_000_000
 	unpinned := Rules{ClusterIDs: []keyspace.ClusterID{own, ancestor}, PinnedTime: math.MinInt64}
 	pinned := Rules{ClusterIDs: unpinned.ClusterIDs, PinnedEpoch: pinnedEpoch, PinnedTime: pinnedSeconds * int64(time.Second)}
-	formatPoint := func(format string, id uint64) string { return fmt.Sprintf(format, own, fmt.Sprintf("%020d-%016x", id, 1)) }
+	formatPoint := func(format string, id uint64) string {
+		return fmt.Sprintf(format, own, fmt.Sprintf("%020d-%016x", id, 1))
+	}
 	for name, expected := range map[string]error{
 		manifest.ObjectID{GCEpoch: pinnedEpoch}.GetName(own):                ErrPinned,
 		manifest.ObjectID{GCEpoch: pinnedEpoch}.GetName(ancestor):           ErrPinned,
