@@ -71,11 +71,14 @@ func (c *Client) PlanPartitions(ctx context.Context, prefix []byte, partitionCou
 
 // loadRoutes copies the routes that a node has cached for span. A nodeID of zero selects any node.
 func (c *Client) loadRoutes(ctx context.Context, nodeID keyspace.NodeID, span keyspace.Span) (addresses map[keyspace.NodeID]string, _ error) {
-	response := c.executeRequest(ctx, kv.Request{
-		Kind: kv.KindNodeMethod, NodeID: nodeID, Method: kv.GetRoutes.Name, Value: codec.Marshal(kv.GetRoutesRequest{Span: span}),
+	cluster, err := kv.CollectRoutes(span, func(request kv.GetRoutesRequest) (page kv.GetRoutesResponse, err error) {
+		response := c.executeRequest(ctx, kv.Request{
+			Kind: kv.KindNodeMethod, NodeID: nodeID, Method: kv.GetRoutes.Name, Value: codec.Marshal(request),
+		})
+		err = cmp.Or(response.GetError(), codec.Unmarshal(response.Value, &page))
+		return page, err
 	})
-	var cluster kv.GetRoutesResponse
-	if err := cmp.Or(response.GetError(), codec.Unmarshal(response.Value, &cluster)); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	c.router.GetDirectory().UpdateAll(cluster.Routes)

@@ -78,6 +78,8 @@ type GetRoutesResponse struct {
 	// Addresses is nil if AddressDigest equals KnownAddresses. Encoding them for each of 600 reconnecting nodes would keep a slow node slow.
 	Addresses     map[keyspace.NodeID]string `cbor:"3,keyasint"`
 	AddressDigest uint64                     `cbor:"4,keyasint,omitempty"`
+	// NextKey is set if Routes is a page that ends before the requested span does. The next page starts there.
+	NextKey keyspace.Key `cbor:"60,keyasint,omitempty"`
 	// NodeID is the node that answers.
 	NodeID keyspace.NodeID `cbor:"6,keyasint,omitempty"`
 	// RebuildCount is that of the node's Recoveries.

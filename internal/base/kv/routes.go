@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/curlew-grid/tierkv/internal/base/codec"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 )
 
 // RouteList is a list of routes in a method's response. It avoids CBOR's reflection, because every node and client loads the whole directory.
@@ -28,4 +29,21 @@ func (l *RouteList) UnmarshalBinary(data []byte) error {
 		*l = append(*l, route)
 	}
 	return nil
+}
+
+// CollectRoutes requests all pages of the routes of span. It returns the last response, with the routes of all.
+func CollectRoutes(span keyspace.Span, fetchPage func(GetRoutesRequest) (GetRoutesResponse, error)) (GetRoutesResponse, error) {
+	var routes RouteList
+	for {
+		page, err := fetchPage(GetRoutesRequest{Span: span})
+		if err != nil {
+			return GetRoutesResponse{}, err
+		}
+		routes = append(routes, page.Routes...)
+		if page.NextKey == "" {
+			page.Routes = routes
+			return page, nil
+		}
+		span.Start = page.NextKey
+	}
 }

@@ -53,7 +53,7 @@ func ListSpanRanges(r *router.Router, span keyspace.Span, deadline time.Time) ([
 
 // addCachedRoutes fills in the ranges of which no replica answered, and returns the new list.
 func (s *survey) addCachedRoutes(r *router.Router, span keyspace.Span, deadline time.Time) ([]RangeInfo, error) {
-	cached, err := router.CallNode(r, kv.GetRoutes, 0, kv.GetRoutesRequest{Span: span}, limitDeadline(r, deadline, memberTimeout))
+	cached, err := r.FetchRoutes(span, limitDeadline(r, deadline, memberTimeout))
 	if err != nil {
 		return nil, fmt.Errorf("read cached routes: %w", err)
 	}

@@ -163,8 +163,9 @@ func (c *Cluster) serveGetRoutes(nodeID keyspace.NodeID, request *kv.Request) kv
 	if err := codec.Unmarshal(request.Value, &selection); err != nil {
 		return kv.Response{Status: kv.StatusInvalid, Message: err.Error()}
 	}
+	routes, nextKey := c.routes.SelectRoutes(selection)
 	return kv.Response{Value: codec.Marshal(kv.GetRoutesResponse{
-		ClusterID: c.id, Routes: c.routes.SelectRoutes(selection), Addresses: c.addresses, NodeID: nodeID, Capabilities: kv.AllCapabilities,
+		ClusterID: c.id, Routes: routes, NextKey: nextKey, Addresses: c.addresses, NodeID: nodeID, Capabilities: kv.AllCapabilities,
 	})}
 }
 

@@ -74,9 +74,16 @@ func (r *Router) WaitReachable(deadline time.Time) error {
 
 // LoadRoutes copies the routes that any one node has cached for span, which saves a redirect per range.
 func (r *Router) LoadRoutes(span keyspace.Span, deadline time.Time) error {
-	response, err := CallNode(r, kv.GetRoutes, 0, kv.GetRoutesRequest{Span: span}, deadline)
+	response, err := r.FetchRoutes(span, deadline)
 	if err != nil {
 		return err
 	}
 	return r.learnCluster(&response)
+}
+
+// FetchRoutes returns the routes that any node has cached for span, without storing them.
+func (r *Router) FetchRoutes(span keyspace.Span, deadline time.Time) (kv.GetRoutesResponse, error) {
+	return kv.CollectRoutes(span, func(request kv.GetRoutesRequest) (kv.GetRoutesResponse, error) {
+		return CallNode(r, kv.GetRoutes, 0, request, deadline)
+	})
 }

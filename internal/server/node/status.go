@@ -34,8 +34,9 @@ func (m *member) getRoutes(request kv.GetRoutesRequest) (kv.GetRoutesResponse, e
 	if digest == request.KnownAddresses {
 		addresses, recoveries = nil, nil
 	}
+	routes, nextKey := m.Directory.SelectRoutes(request)
 	return kv.GetRoutesResponse{
-		ClusterID: m.identity.ClusterID, Routes: m.Directory.SelectRoutes(request), Recoveries: recoveries, RebuildCount: state.CountRebuilds(),
+		ClusterID: m.identity.ClusterID, Routes: routes, NextKey: nextKey, Recoveries: recoveries, RebuildCount: state.CountRebuilds(),
 		Addresses: addresses, AddressDigest: digest, Capabilities: kv.AllCapabilities, NodeID: m.identity.NodeID,
 	}, nil
 }
