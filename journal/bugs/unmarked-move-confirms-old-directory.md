@@ -22,6 +22,6 @@ The mark is permanent, and the check allocated for each acknowledgement. A repli
 
 **Not covered.** A move of that kind under release 0.3 left no mark. Its saved state has the same format as that of 0.4, so marking it would mark every node that ever restarted.
 
-An operator's `node confirm-disk` ends the moved node's wait, and so allows the same loss (`TestKnownIssueConfirmedMoveLosesWriteToOldDirectory`). The old directory and the new voter then see what two of three see after a crash in a bucket outage, which must serve. Refusing the confirmation would leave no way to continue without a lost voter.
+An operator's `node confirm-disk` ends the moved node's wait, and so allowed the same loss until [the old directory waited too](confirmed-move-loses-write.md).
 
 **Tests.** `TestUndetectedMoveLosesNoWrite`, which fails without the fix, and `TestKnownIssueMajorityWaitsForNewVoter` in internal/server/node.

@@ -250,10 +250,12 @@ func TestUndetectedMoveLosesNoWrite(t *testing.T) {
 	}
 }
 
-func TestKnownIssueConfirmedMoveLosesWriteToOldDirectory(t *testing.T) {
-	testcheck.ExpectTriggeredFailure(t, "a get misses an acknowledged put", func(isConfirmed bool) bool {
-		return runOnFormerMachine(t, false, isConfirmed)
-	})
+func TestConfirmedMoveLosesNoWriteToOldDirectory(t *testing.T) {
+	for _, keepsAddress := range []bool{false, true} {
+		if runOnFormerMachine(t, keepsAddress, true) {
+			t.Errorf("a get missed an acknowledged put with keepsAddress=%t", keepsAddress)
+		}
+	}
 }
 
 func runOnFormerMachine(t *testing.T, keepsAddress, isConfirmedByOperator bool) (isPutLost bool) {
