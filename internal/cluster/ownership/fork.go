@@ -38,7 +38,7 @@ func (r *renewer) checkForFork(stored *ownerRecord, state *system.State, start r
 			if err != nil {
 				return err
 			}
-			isForked = !isSuperseded
+			isForked = !isSuperseded && !r.findLostToken(stored.Token)
 		}
 	}
 	if isForked {

@@ -89,6 +89,9 @@ type Options struct {
 	// Saved is the last value given to Save, or nil. Save durably replaces it, or stops the node.
 	Saved []byte
 	Save  func([]byte) error
+	// SavedLostHistory and SaveLostHistory are the same for the record of RecordLostHistory.
+	SavedLostHistory []byte
+	SaveLostHistory  func([]byte) error
 	// SavedPeers is the value of peer.Options.Saved.
 	SavedPeers []byte
 	// OnMove is called with the previous Location, once the original is known to be stopped.
@@ -136,6 +139,8 @@ type Guard struct {
 	isStaleCopy atomic.Bool
 	// earlierClaims are those of this node ID at the start of the process.
 	earlierClaims *sched.Future[[]claim]
+	// lostHistory is the last argument of RecordLostHistory, or nil.
+	lostHistory atomic.Pointer[system.Ownership]
 	// renewer is set by Start.
 	renewer *renewer
 	// The rest is that of the locationRecord.
@@ -152,6 +157,9 @@ func Open(options Options) (*Guard, error) {
 	g := &Guard{options: options, claimSignal: options.Scheduler.NewSignal()}
 	// No copy can be older than the process that created the cluster.
 	g.isOwner.Store(options.IsNew && options.NodeID == system.FirstNodeID)
+	if err := g.loadLostHistory(); err != nil {
+		return g, err
+	}
 	return g, g.updateLocation()
 }
 

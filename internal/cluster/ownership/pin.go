@@ -13,8 +13,11 @@ import (
 // pinDisplacedObjects precedes the first token of a cluster that may be a copy, so that no collection deletes what the
 // original references. An operator who has deleted the record has given up the original.
 func (r *renewer) pinDisplacedObjects(stored *ownerRecord, state *system.State, isMoved bool) error {
-	wasStored := len(state.Ownership.LastTokens) > 0 && !state.Ownership.IsFirstRecordPending
-	if stored.IsUnowned && wasStored || !isMoved && r.hasVoterOnOwnerMachine() {
+	if wasRecordDeleted(stored, state) {
+		return nil
+	}
+	// The objects of a lost history can hold the only copy of its writes (I15).
+	if !isMoved && !r.isKnownLostToken(stored.Token) && r.hasVoterOnOwnerMachine() {
 		return nil
 	}
 	command := system.Command{SetObjectsPinned: new(true)}
@@ -32,11 +35,14 @@ func (g *Guard) isOnOwnerMachine(peers Peers) bool {
 	return g.IsOwner() || peers.HasMachineContinuity()
 }
 
-// hasVoterOnOwnerMachine asks the voters of the system range for isOnOwnerMachine, until the first one affirms it.
+// hasVoterOnOwnerMachine asks the voters of the system range for isOnOwnerMachine.
 func (r *renewer) hasVoterOnOwnerMachine() bool {
-	if r.guard.isOnOwnerMachine(r.peers) {
-		return true
-	}
+	return r.guard.isOnOwnerMachine(r.peers) ||
+		r.hasOtherVoter(func(view memberView) bool { return view.IsOwner || view.HasMachineContinuity })
+}
+
+// hasOtherVoter asks the other live voters of the system range for their views, until one satisfies isMatch.
+func (r *renewer) hasOtherVoter(isMatch func(memberView) bool) bool {
 	replica, isFound := r.Host.GetReplica(keyspace.SystemRangeID)
 	if !isFound {
 		return false
@@ -49,7 +55,7 @@ func (r *renewer) hasVoterOnOwnerMachine() bool {
 		pendingCount++
 		r.Scheduler.Go(func() {
 			view, err := router.CallNode(r.Router, describeMember, member.NodeID, r.NodeID, r.Scheduler.Now().Add(probeTimeout))
-			answers.Push(err == nil && (view.IsOwner || view.HasMachineContinuity))
+			answers.Push(err == nil && isMatch(view))
 		})
 	}
 	for pendingCount > 0 {

@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
 
@@ -42,6 +43,8 @@ type memberView struct {
 	IsSettled bool `cbor:"9,keyasint,omitempty"`
 	// HasMachineContinuity is the result of that method of Peers.
 	HasMachineContinuity bool `cbor:"10,keyasint,omitempty"`
+	// LostHistory is the last argument of RecordLostHistory.
+	LostHistory *system.Ownership `cbor:"11,keyasint,omitempty"`
 }
 
 func (g *Guard) buildView(peers Peers, caller keyspace.NodeID) memberView {
@@ -53,7 +56,7 @@ func (g *Guard) buildView(peers Peers, caller keyspace.NodeID) memberView {
 	view := memberView{
 		ClusterID: state.ClusterID, NodeID: g.options.NodeID, Address: address, MemberAddresses: []string{address},
 		JoinAddresses: g.options.JoinAddresses, StartCount: g.startCount, IsOwner: g.IsOwner(), IsSettled: !g.mayLoseTakeover(),
-		HasMachineContinuity: peers.HasMachineContinuity(),
+		HasMachineContinuity: peers.HasMachineContinuity(), LostHistory: g.lostHistory.Load(),
 	}
 	for _, node := range state.Nodes {
 		if node.HasAddress() {

@@ -45,6 +45,8 @@ type renewer struct {
 	peers Peers
 	// foreign is the last record that this process read, if that was foreign. Each read stores another pointer.
 	foreign atomic.Pointer[ownerRecord]
+	// lostToken is the last token for which findLostToken has succeeded.
+	lostToken atomic.Pointer[system.OwnerToken]
 	// isContested is set if the last check of the record found the announcement of a takeover.
 	isContested atomic.Bool
 	// lastRequests maps a node's ID to its last leaseRequest.
@@ -195,6 +197,10 @@ func (r *renewer) renewToken(current *rangestate.State) error {
 		r.unchangedCount = 0
 	}
 	r.seenVersion, r.seenRecord = storedVersion, stored
+	// A process that a memory snapshot has resumed was the owner, and must take over from the lost history too.
+	if r.isKnownLostToken(stored.Token) {
+		r.guard.isOwner.Store(false)
+	}
 	if !r.guard.IsOwner() {
 		if err := r.advanceTakeover(&stored, current); err != nil {
 			return err

@@ -6,10 +6,11 @@ import (
 	"github.com/curlew-grid/tierkv/internal/tiering/recoverypoint"
 )
 
-// recordSnapshotReturn ends a takeover. If an operator has deleted the owner record, this history replaces a later one,
-// whose recovery points are the newest in the bucket. The next token erases that evidence, so it is recorded first.
+// recordSnapshotReturn ends a takeover. If an operator has deleted the owner record, or its token is that of a lost
+// history, this history replaces a later one, whose recovery points are the newest in the bucket.
+// The next token erases that evidence, so it is recorded first.
 func (r *renewer) recordSnapshotReturn(stored *ownerRecord, state *system.State) error {
-	if !stored.IsUnowned || len(state.Ownership.LastTokens) == 0 || state.Ownership.IsFirstRecordPending {
+	if !wasRecordDeleted(stored, state) && !r.isKnownLostToken(stored.Token) {
 		return nil
 	}
 	points := recoverypoint.Store{Objects: r.Objects, Scheduler: r.Scheduler, Priority: objstore.PriorityProbe}
@@ -25,6 +26,10 @@ func (r *renewer) recordSnapshotReturn(stored *ownerRecord, state *system.State)
 		}
 		return next.Recovery.Points, nil
 	})
+}
+
+func wasRecordDeleted(stored *ownerRecord, state *system.State) bool {
+	return stored.IsUnowned && len(state.Ownership.LastTokens) > 0 && !state.Ownership.IsFirstRecordPending
 }
 
 // setFirstRecordPending lets recordSnapshotReturn tell a record that was never stored from one that was deleted.

@@ -121,7 +121,7 @@ func (s *hostedReplica) saveLostWrites(leaderTermStarts []consensus.Position) er
 	proof := fmt.Errorf("node %d and the leader of range %d have committed different entries at index %d", m.NodeID, s.rangeID, conflictIndex)
 	var err error
 	if m.RecordLostWrites != nil {
-		err = m.RecordLostWrites(proof)
+		err = m.RecordLostWrites(proof, capture.View.State)
 	}
 	if err == nil && s.rangeID != keyspace.SystemRangeID {
 		err = m.lastCopies.ExportCapture(&capture, true)

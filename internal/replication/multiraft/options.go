@@ -15,6 +15,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/routing/directory"
@@ -61,7 +62,8 @@ type Options struct {
 	// ReauthorizeWrite implements the method of replica.Host. It must not block.
 	ReauthorizeWrite func(*kv.Request) error
 	// RecordLostWrites, if set, durably reports proof that a range has lost acknowledged writes.
-	RecordLostWrites func(proof error) error
+	// lostState is that of the replica which is discarded next.
+	RecordLostWrites func(proof error, lostState *rangestate.State) error
 	// IsBucketHealthy, if set, allows snapshots without the uploaded tables. It must not block.
 	IsBucketHealthy func() bool
 	// ProbeBucket, if set, needs IsBucketHealthy. It sends one request, and fails unless the bucket answers it soon.

@@ -1,14 +1,12 @@
 package node_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/cluster/ownership"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 )
@@ -47,43 +45,42 @@ func requireExportedValue(t *testing.T, c *nodetest.Cluster, member *nodetest.Me
 	}
 }
 
+// requireWinnerServes starts the partners of serveFromTwoBoots.
+func requireWinnerServes(t *testing.T, c *nodetest.Cluster) {
+	winner, loser := c.Nodes[1], c.Nodes[2]
+	applyToNodes(c.StartNode, winner, loser)
+	c.Sleep(30 * time.Second)
+	c.Router = c.NewRouter()
+	for _, leader := range []*nodetest.Member{loser, winner} {
+		transferFirstRange(c, leader)
+		if response := c.GetKey("key"); response.Status != kv.StatusOK || string(response.Value) != "winner" {
+			t.Errorf("%s returns status %q and value %q, expected %q", leader.Address, response.Status, response.Value, "winner")
+		}
+	}
+	if requireExportedValue(t, c, loser, "loser"); findProblem(c, "writes_lost").Code == "" {
+		t.Errorf("status has the problems %+v, expected writes_lost", c.GetStatus().ListProblems())
+	}
+}
+
 // Both orders of the boots leave the other two nodes with equivalent logs, so the same log wins in both.
 func TestFaultModelLimitWrongClockOrdersHistories(t *testing.T) {
 	options := nodetest.Options{Settings: []string{"auto_balance=false"}}
 	for name, partnerIndexes := range map[string][2]int{"before the rollback": {1, 2}, "after the rollback": {2, 1}} {
 		t.Run(name, func(t *testing.T) {
 			nodetest.Run(t, options, func(c *nodetest.Cluster) {
-				winner, loser := c.Nodes[1], c.Nodes[2]
 				serveFromTwoBoots(c, []*nodetest.Member{c.Nodes[partnerIndexes[0]], c.Nodes[partnerIndexes[1]]}, false)
-				applyToNodes(c.StartNode, winner, loser)
-				c.Sleep(30 * time.Second)
-				c.Router = c.NewRouter()
-				for _, leader := range []*nodetest.Member{loser, winner} {
-					transferFirstRange(c, leader)
-					if response := c.GetKey("key"); response.Status != kv.StatusOK || string(response.Value) != "winner" {
-						t.Errorf("%s returns status %q and value %q, expected %q", leader.Address, response.Status, response.Value, "winner")
-					}
-				}
-				if requireExportedValue(t, c, loser, "loser"); findProblem(c, "writes_lost").Code == "" {
-					t.Errorf("status has the problems %+v, expected writes_lost", c.GetStatus().ListProblems())
-				}
+				requireWinnerServes(t, c)
 			})
 		})
 	}
-	t.Run("a later token in the bucket stops the cluster", func(t *testing.T) {
+	t.Run("the loser has stored a token", func(t *testing.T) {
 		nodetest.Run(t, options, func(c *nodetest.Cluster) {
-			partners := c.Nodes[1:]
-			serveFromTwoBoots(c, partners, true)
-			for _, member := range partners {
-				member.IsStopAllowed = true
-				c.StartNode(member)
-			}
-			c.Sleep(30 * time.Second)
-			for index, value := range []string{"winner", "loser"} {
-				if err := partners[index].StopError; !errors.Is(err, ownership.ErrCopy) {
-					t.Errorf("%s has the stop error %v, expected %v", partners[index].Address, err, ownership.ErrCopy)
-				}
-				requireExportedValue(t, c, partners[index], value)
+			serveFromTwoBoots(c, c.Nodes[1:], true)
+			requireWinnerServes(t, c)
+			// A cycle needs a token of the winner.
+			c.CollectGarbage()
+			if findProblem(c, "objects_pinned").Code == "" {
+				t.Errorf("status has the problems %+v, expected objects_pinned", c.GetStatus().ListProblems())
 			}
 		})
 	})

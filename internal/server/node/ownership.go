@@ -13,7 +13,10 @@ import (
 )
 
 // locationKey is the checkpoint record of the ownership.Guard.
-const locationKey = "location"
+const (
+	locationKey    = "location"
+	lostHistoryKey = "lost-history"
+)
 
 // firstVersionWithClaims is the data directory version of release 0.3.
 const firstVersionWithClaims = 3
@@ -39,7 +42,9 @@ func (n *Node) openGuard(m *member, records map[string][]byte, isNew bool) (err 
 		RecordOutage: func(isBucketUnavailable bool) error { return n.setOutageWritesPending(m, isBucketUnavailable) },
 		OnMove:       func(previous ownership.Location) error { return n.revokeMachineRecord(m.identity, previous) },
 		Saved:        records[locationKey], Save: func(value []byte) error { return n.saveRecord(locationKey, value) },
-		SavedPeers: records[peersKey],
+		SavedPeers:       records[peersKey],
+		SavedLostHistory: records[lostHistoryKey],
+		SaveLostHistory:  func(value []byte) error { return n.saveRecord(lostHistoryKey, value) },
 	})
 	return err
 }

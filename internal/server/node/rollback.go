@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/server/retirement"
 	"github.com/curlew-grid/tierkv/internal/storage/manifest"
 	"github.com/curlew-grid/tierkv/internal/tiering/gc"
@@ -31,7 +32,17 @@ func (m *member) refreshRollbackRecord() bool {
 	return hasRecord || err != nil
 }
 
-// recordLostWrites implements multiraft.Options.RecordLostWrites.
+// recordLostReplica implements multiraft.Options.RecordLostWrites.
+func (m *member) recordLostReplica(proof error, lostState *rangestate.State) error {
+	if lostState.System != nil {
+		if err := m.guard.RecordLostHistory(lostState.System.Ownership); err != nil {
+			return err
+		}
+	}
+	return m.recordLostWrites(proof)
+}
+
+// recordLostWrites makes status report writes_lost until the operator deletes the record.
 func (m *member) recordLostWrites(proof error) error {
 	m.rollbackMutex.Lock()
 	defer m.rollbackMutex.Unlock()
