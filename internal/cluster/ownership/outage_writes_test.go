@@ -3,7 +3,6 @@ package ownership_test
 import (
 	"fmt"
 	"path"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -37,11 +36,6 @@ func TestFaultModelLimitOldDirectoriesServeWithoutBucket(t *testing.T) {
 			moved := c.CopyCluster(nodetest.CopyOptions{IsIsolated: true})
 			startNodes(moved, moved.Nodes...)
 			moved.PutValue("new value", "hot")
-			// An old directory that is left without its peers and without this record only loses its lease.
-			c.WaitUntil("each node has recorded its move", func() bool {
-				isOther := func(object objstore.ObjectInfo) bool { return !strings.Contains(object.Name, "/move-") }
-				return len(slices.DeleteFunc(c.Bucket.ListObjects("nodes/"), isOther)) == len(c.Nodes)
-			})
 			c.Bucket.SetFaults(objstore.Faults{IsDown: true})
 			for _, member := range c.Nodes {
 				member.IsStopAllowed = true

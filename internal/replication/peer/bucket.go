@@ -44,6 +44,9 @@ func (m *Manager) getBucketDeadline() time.Time {
 	return m.options.Scheduler.Now().Add(bucketRequestTimeout)
 }
 
+// moveCheckHeartbeats spaces the listings of watchMovesUntilOwner. An ordinary start ends before the first.
+const moveCheckHeartbeats = 100
+
 // runBucketRecords writes nothing until the existing records are verified, so that a restored copy cannot replace them.
 func (m *Manager) runBucketRecords() {
 	if !m.recordBoot() {
@@ -77,23 +80,9 @@ func (m *Manager) retryBucketOperation(description string, operation func() erro
 // recordBoot verifies the node's records and adds this boot. It reports false if the node is retired.
 // Each request is retried by itself: a node has a record from every peer that ever suspected it, and on a failing bucket they never all succeed in a row.
 func (m *Manager) recordBoot() bool {
-	store, prefix := m.options.ObjectStore, m.formatPrefix(m.options.NodeID)
-	var objects []objstore.ObjectInfo
-	for token, isListed := "", false; !isListed; isListed = token == "" {
-		isDone := m.retryBucketOperation("list this node's records in the bucket", func() error {
-			page, nextToken, err := store.List(prefix, token, m.getBucketDeadline())
-			if err == nil {
-				objects, token = append(objects, page...), nextToken
-			}
-			return err
-		})
-		if !isDone {
-			return false
-		}
-	}
-	if err := m.checkMoves(objects, prefix); err != nil {
-		m.isRetired.Store(true)
-		m.options.OnDisplaced(err)
+	prefix := m.formatPrefix(m.options.NodeID)
+	objects, mayContinue := m.listOwnRecords(prefix)
+	if !mayContinue {
 		return false
 	}
 	var records shutdownRecords
@@ -113,7 +102,9 @@ func (m *Manager) recordBoot() bool {
 	if !m.resumeAfterShutdown(records) {
 		return false
 	}
-	m.waitUntilOwner()
+	if !m.watchMovesUntilOwner(prefix) {
+		return false
+	}
 	isRecorded := m.retryBucketOperation("record this boot in the bucket", func() error {
 		if m.options.IsMoved {
 			if err := m.putName(fmt.Sprintf(moveNameFormat, m.boot.Number, m.boot.ID), m.getBucketDeadline()); err != nil {
@@ -126,6 +117,43 @@ func (m *Manager) recordBoot() bool {
 		m.clearStaleStop()
 	}
 	return isRecorded
+}
+
+// listOwnRecords stops the node if a copy of its directory has continued elsewhere. mayContinue is false for a retired node.
+func (m *Manager) listOwnRecords(prefix string) (objects []objstore.ObjectInfo, mayContinue bool) {
+	for token, isListed := "", false; !isListed; isListed = token == "" {
+		isDone := m.retryBucketOperation("list this node's records in the bucket", func() error {
+			page, nextToken, err := m.options.ObjectStore.List(prefix, token, m.getBucketDeadline())
+			if err == nil {
+				objects, token = append(objects, page...), nextToken
+			}
+			return err
+		})
+		if !isDone {
+			return nil, false
+		}
+	}
+	if err := m.checkMoves(objects, prefix); err != nil {
+		m.isRetired.Store(true)
+		m.options.OnDisplaced(err)
+		return nil, false
+	}
+	return objects, true
+}
+
+// watchMovesUntilOwner is waitUntilOwner, and reports false if the node is retired first. An old directory never
+// becomes an owner, and its copy can store the record of its move after this node's first listing.
+func (m *Manager) watchMovesUntilOwner(prefix string) bool {
+	for pollCount := 1; m.options.IsOwner != nil && !m.options.IsOwner(); pollCount++ {
+		m.options.Scheduler.Sleep(m.options.HeartbeatInterval)
+		if m.options.IsMoved || pollCount%moveCheckHeartbeats != 0 {
+			continue
+		}
+		if _, mayContinue := m.listOwnRecords(prefix); !mayContinue {
+			return false
+		}
+	}
+	return true
 }
 
 // checkMoves fails if this directory has stayed where it was, and a copy of it has continued at another location.
