@@ -121,8 +121,12 @@ func TestClaimsOfIdenticalCopyDoNotStopLaterMove(t *testing.T) {
 		copied := c.CopyCluster(nodetest.CopyOptions{IsIsolated: true, KeepsAddresses: true})
 		startNodes(copied, copied.Nodes...)
 		c.Sleep(10 * time.Second)
+		// The copy stores claims only if it reads the token before the original replaces it. The pause is shorter than a takeover.
+		resumeNodes := pauseNodes(c, c.Nodes...)
 		c.Bucket.SetFaults(objstore.Faults{})
-		c.Sleep(20 * time.Second)
+		c.Sleep(2 * time.Second)
+		resumeNodes()
+		c.Sleep(18 * time.Second)
 		if requireStopped(t, "", copied.Nodes...); len(c.Bucket.ListObjects(claimPrefix)) == 0 {
 			t.Fatal("the copy has stored no claim")
 		}
