@@ -7,3 +7,5 @@
 **A wrong fix.** The test first waited for all three records before the outage, which hid the race. That change is undone.
 
 **Fix.** A node that has not moved, and does not know yet that its cluster owns the bucket, lists its records again every 10 s.
+
+**Test.** `TestOldDirectoryFindsLateRecordOfItsMove`.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/cluster/ownership"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
@@ -54,6 +55,36 @@ func TestFaultModelLimitOldDirectoriesServeWithoutBucket(t *testing.T) {
 			moved.RequireIntact()
 		})
 	}
+}
+
+func TestOldDirectoryFindsLateRecordOfItsMove(t *testing.T) {
+	runWithData(t, func(c *nodetest.Cluster) {
+		old, ownerName := c.Nodes[0], ownership.GetObjectName(c.ReadSystemState().ClusterID)
+		killNodes(c, c.Nodes...)
+		moved := c.CopyCluster(nodetest.CopyOptions{IsIsolated: true})
+		old.IsStopAllowed = true
+		startNodes(moved, moved.Nodes...)
+		moved.PutValue("new value", "hot")
+		c.Sleep(5 * time.Second)
+		killNodes(moved, moved.Nodes...)
+		// The first listing finds no evidence of the move.
+		var moveNames []string
+		for _, object := range c.Bucket.ListObjects("nodes/") {
+			c.RequireNoError(c.Bucket.Delete([]string{object.Name}, c.GetDeadline()))
+			if strings.Contains(object.Name, "/move-") {
+				moveNames = append(moveNames, object.Name)
+			}
+		}
+		c.RequireNoError(c.Bucket.Delete([]string{ownerName}, c.GetDeadline()))
+		c.StartNode(old)
+		c.Sleep(5 * time.Second)
+		c.RequireNoError(old.StopError)
+		for _, name := range moveNames {
+			c.RequireNoError(c.Bucket.Put(name, []byte{0}, c.GetDeadline()))
+		}
+		c.Sleep(20 * time.Second)
+		requireStopped(t, "has continued at another location", old)
+	})
 }
 
 func TestRemovedMajorityExportsItsWrites(t *testing.T) {
