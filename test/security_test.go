@@ -257,7 +257,7 @@ func TestAdministrationNeedsAdminRights(t *testing.T) {
 		t.Errorf("the call with the tenant's key gave %v, expected %s", err, kv.StatusDenied)
 	}
 	for _, name := range []string{control.Join.Name, "cold.copy_cached", "control.report", "range.set_frozen", "node.read_snapshot"} {
-		method := kv.Method[kv.Empty, kv.Empty]{Name: name}
+		method := kv.NewUndeclaredMethod[kv.Empty, kv.Empty](name)
 		if _, err := router.CallRange(c.GetRouter(), method, keyspace.SystemKey, kv.Empty{}, getDeadline()); kv.GetStatus(err) != kv.StatusDenied {
 			t.Errorf("root's call of %s gave %v, expected %s", name, err, kv.StatusDenied)
 		}

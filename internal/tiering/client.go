@@ -25,11 +25,16 @@ const (
 )
 
 var (
-	tierRange    = kv.Method[kv.Empty, tierResponse]{Name: "tiering.tier_range"}
-	compactRange = kv.Method[compactRequest, compactResponse]{Name: "tiering.compact_range"}
+	tierRange = kv.NewCommand[kv.Empty, tierResponse](
+		"tiering.tier_range", kv.ForKeyAdmin, kv.AuditName, kv.NoFence("an upload changes no value"), kv.MetadataMemory)
+	compactRange = kv.NewCommand[compactRequest, compactResponse](
+		"tiering.compact_range", kv.ForKeyAdmin, kv.AuditName, kv.NoFence("a compaction changes no value"),
+		kv.MetadataMemory)
 	// ReclaimObjects is the node method that names the mostly dead objects. The node's leaders rewrite their references to them.
 	// Each call replaces the previous list.
-	ReclaimObjects = kv.Method[[]manifest.ObjectID, kv.Empty]{Name: "tiering.reclaim_objects"}
+	ReclaimObjects = kv.NewCommand[[]manifest.ObjectID, kv.Empty](
+		"tiering.reclaim_objects", kv.ForNodes, kv.AuditName, kv.NoFence("it only selects what compaction rewrites"),
+		kv.MetadataMemory)
 )
 
 type tierResponse struct {

@@ -10,7 +10,9 @@ import (
 	"github.com/curlew-grid/tierkv/internal/storage/manifest"
 )
 
-var exportRange = kv.Method[nodeapi.CallerVersion, ExportedRange]{Name: "tiering.export_range"}
+var exportRange = kv.NewCommand[nodeapi.CallerVersion, ExportedRange](
+	"tiering.export_range", kv.ForClusterAdmin, kv.AuditName, kv.NoFence("an upload changes no value"),
+	kv.MetadataMemory)
 
 // ExportedRange gives each key of Span a value or absence that a get could have returned during the export.
 type ExportedRange struct {

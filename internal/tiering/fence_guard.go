@@ -13,7 +13,7 @@ import (
 )
 
 // HasProtectedJob is the node method that reports whether a collection of the given epoch must wait before its walk.
-var HasProtectedJob = kv.Method[keyspace.GCEpoch, bool]{Name: "tiering.has_protected_job", IsReadOnly: true}
+var HasProtectedJob = kv.NewQuery[keyspace.GCEpoch, bool]("tiering.has_protected_job", kv.ForNodes, kv.MetadataMemory)
 
 // fenceGuard keeps frequent collections from fencing every attempt of a job (I8).
 // Once two GC epochs have passed during a range's job, its next job is protected: collections wait for it.

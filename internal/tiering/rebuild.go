@@ -23,9 +23,12 @@ import (
 
 var (
 	// rebuildReference makes a replica upload a replacement for a reference. It returns the edit for the leader to propose.
-	rebuildReference = kv.Method[rebuildRequest, *rangestate.CommitCompaction]{Name: "tiering.rebuild_reference"}
+	rebuildReference = kv.NewCommand[rebuildRequest, *rangestate.CommitCompaction](
+		"tiering.rebuild_reference", kv.ForNodes, kv.AuditName,
+		kv.NoFence("it stores only objects that nothing references yet"), kv.MetadataMemory)
 	// hashUnverifiedCopy returns a hash of the replacement that a replica would write from its unverified hot tables.
-	hashUnverifiedCopy = kv.Method[rebuildRequest, uint64]{Name: "tiering.hash_unverified_copy", IsReadOnly: true}
+	hashUnverifiedCopy = kv.NewQuery[rebuildRequest, uint64](
+		"tiering.hash_unverified_copy", kv.ForNodes, kv.MetadataMemory)
 )
 
 type rebuildRequest struct {

@@ -19,7 +19,9 @@ import (
 const rebuildTimeout = 2 * time.Minute
 
 // repairCorruptTable makes a range repair its part of a reference if its table is still damaged.
-var repairCorruptTable = kv.Method[manifest.Reference, repairedSpan]{Name: "tiering.repair_corrupt_table"}
+var repairCorruptTable = kv.NewCommand[manifest.Reference, repairedSpan](
+	"tiering.repair_corrupt_table", kv.ForNodes, kv.AuditName,
+	kv.NoFence("it replaces only a table that is still referenced and damaged, by equal content"), kv.MetadataMemory)
 
 type repairedSpan struct {
 	Span keyspace.Span `cbor:"1,keyasint"`

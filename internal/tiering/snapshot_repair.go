@@ -24,9 +24,11 @@ import (
 
 var (
 	// repairSnapshot makes a range rebuild its part of a reference, if the snapshot has it.
-	repairSnapshot = kv.Method[snapshotRepairRequest, repairedSpan]{Name: "tiering.repair_snapshot"}
+	repairSnapshot = kv.NewCommand[snapshotRepairRequest, repairedSpan](
+		"tiering.repair_snapshot", kv.ForNodes, kv.AuditName, kv.FenceByField("Snapshot"), kv.MetadataMemory)
 	// recordSnapshotRepair is served by the system range, whose leader is the only writer of the repair records.
-	recordSnapshotRepair = kv.Method[snapshotRepairRecord, kv.Empty]{Name: "tiering.record_snapshot_repair"}
+	recordSnapshotRepair = kv.NewCommand[snapshotRepairRecord, kv.Empty](
+		"tiering.record_snapshot_repair", kv.ForNodes, kv.AuditName, kv.FenceByField("ID"), kv.MetadataMemory)
 )
 
 type snapshotRepairRequest struct {

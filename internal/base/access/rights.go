@@ -6,133 +6,9 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 )
 
-// methodScope says who may call a method.
-type methodScope uint8
-
-const (
-	scopeNodes        methodScope = iota
-	scopeClusterAdmin             // RightAdmin on all keys
-	scopeKeyAdmin                 // RightAdmin on the routing key of a range method
-	scopeSpanAdmin                // RightAdmin on the span of a spanRequest
-	scopeSpanRead                 // RightRead on the span of a spanRequest
-	scopeUsers                    // any authenticated user
-)
-
-// spanRequest is the part of a request that scopeSpanAdmin needs.
+// spanRequest is the part of a request that kv.ForSpanAdmin and kv.ForSpanReader need.
 type spanRequest struct {
 	Span keyspace.Span `cbor:"1,keyasint"`
-}
-
-// methodScopes lists the methods that users may call. Any other method, such as a join, a snapshot or a merge step, is for nodes only.
-var methodScopes = map[string]methodScope{
-	kv.GetRoutes.Name:            scopeUsers,
-	"key_group.get_rules":        scopeUsers,
-	"key_group.get_leader_rules": scopeUsers,
-
-	"snapshot.get":             scopeUsers,
-	"snapshot.list_partitions": scopeSpanRead,
-	kv.ReadSnapshotMethodName:  scopeSpanRead,
-
-	"import.begin_range":    scopeSpanAdmin,
-	"import.change_record":  scopeSpanAdmin,
-	"import.describe_range": scopeSpanAdmin,
-	"import.end_range":      scopeSpanAdmin,
-	"import.list_records":   scopeSpanAdmin,
-	"import.load_rows":      scopeSpanAdmin,
-	"import.upload_range":   scopeSpanAdmin,
-	"feed.get":              scopeUsers,
-	"feed.locate_snapshot":  scopeSpanRead,
-	"feed.read_node":        scopeSpanRead,
-	"feed.read_range":       scopeSpanRead,
-	"feed.report_lag":       scopeSpanRead,
-
-	"node.evict_span":       scopeSpanAdmin,
-	"range.describe":        scopeKeyAdmin,
-	"range.explain_key":     scopeKeyAdmin,
-	"range.split":           scopeKeyAdmin,
-	"tiering.tier_range":    scopeKeyAdmin,
-	"tiering.compact_range": scopeKeyAdmin,
-	"zone.describe_range":   scopeSpanAdmin,
-	"zone.set_leader_zone":  scopeSpanAdmin,
-
-	"backup.check_version":         scopeClusterAdmin,
-	"backup.copy_with_kms_key":     scopeClusterAdmin,
-	"backup.copy_object":           scopeClusterAdmin,
-	"backup.fence_range":           scopeClusterAdmin,
-	"backup.list_objects":          scopeClusterAdmin,
-	"backup.load_manifest":         scopeClusterAdmin,
-	"backup.measure_range":         scopeClusterAdmin,
-	"backup.read_object":           scopeClusterAdmin,
-	"backup.write_object":          scopeClusterAdmin,
-	"control.allocate_range_ids":   scopeClusterAdmin,
-	"control.change_user":          scopeClusterAdmin,
-	"control.describe_node":        scopeClusterAdmin,
-	"control.describe_placement":   scopeClusterAdmin,
-	"control.get_system_state":     scopeClusterAdmin,
-	"control.hold_ranges":          scopeClusterAdmin,
-	"control.pause_balancing":      scopeClusterAdmin,
-	"control.plan_stripes":         scopeClusterAdmin,
-	"control.set_node_state":       scopeClusterAdmin,
-	"control.set_restore":          scopeClusterAdmin,
-	"control.set_settings":         scopeClusterAdmin,
-	"control.wait_system_version":  scopeClusterAdmin,
-	"feed.create":                  scopeClusterAdmin,
-	"feed.delete":                  scopeClusterAdmin,
-	"feed.list":                    scopeClusterAdmin,
-	"fencing.cancel_attempts":      scopeClusterAdmin,
-	"fencing.get_sequence":         scopeClusterAdmin,
-	"gc.get_manifest":              scopeClusterAdmin,
-	"gc.run_collection":            scopeClusterAdmin,
-	"gc.run_full_collection":       scopeClusterAdmin,
-	"gc.store_point":               scopeClusterAdmin,
-	"gc.unpin_objects":             scopeClusterAdmin,
-	"key_group.change_rules":       scopeClusterAdmin,
-	"key_group.check_range":        scopeClusterAdmin,
-	"node.confirm_disk":            scopeClusterAdmin,
-	"node.get_status":              scopeClusterAdmin,
-	"node.initialize":              scopeClusterAdmin,
-	"ownership.accept_bucket":      scopeClusterAdmin,
-	"ownership.get_endpoint":       scopeClusterAdmin,
-	"ownership.get_status":         scopeClusterAdmin,
-	"range.change_replicas":        scopeClusterAdmin,
-	"range.fence":                  scopeClusterAdmin,
-	"range.merge":                  scopeClusterAdmin,
-	"range.transfer_leadership":    scopeClusterAdmin,
-	"retention.change_rules":       scopeClusterAdmin,
-	"retention.get_rules":          scopeClusterAdmin,
-	"retention.preview_range":      scopeClusterAdmin,
-	"recovery.apply_fence":         scopeClusterAdmin,
-	"recovery.check_entry":         scopeClusterAdmin,
-	"recovery.check_last_copies":   scopeClusterAdmin,
-	"recovery.check_no_adoption":   scopeClusterAdmin,
-	"recovery.check_owner_record":  scopeClusterAdmin,
-	"recovery.check_owner_stopped": scopeClusterAdmin,
-	"recovery.check_source":        scopeClusterAdmin,
-	"recovery.commit_command":      scopeClusterAdmin,
-	"recovery.create_range":        scopeClusterAdmin,
-	"recovery.create_system_range": scopeClusterAdmin,
-	"recovery.fence_source":        scopeClusterAdmin,
-	"recovery.check_objects":       scopeClusterAdmin,
-	"recovery.inspect_piece":       scopeClusterAdmin,
-	"recovery.list_points":         scopeClusterAdmin,
-	"recovery.list_replicas":       scopeClusterAdmin,
-	"recovery.load_entry":          scopeClusterAdmin,
-	"recovery.read_state_record":   scopeClusterAdmin,
-	"recovery.store_state":         scopeClusterAdmin,
-	"recovery.read_summary":        scopeClusterAdmin,
-	"recovery.store_fence":         scopeClusterAdmin,
-	"snapshot.check_range":         scopeClusterAdmin,
-	"snapshot.create":              scopeClusterAdmin,
-	"snapshot.delete":              scopeClusterAdmin,
-	"snapshot.get_last_epoch":      scopeClusterAdmin,
-	"snapshot.read_range":          scopeClusterAdmin,
-	"snapshot.list":                scopeClusterAdmin,
-	"tiering.export_range":         scopeClusterAdmin,
-	"upgrade.commit_version":       scopeClusterAdmin,
-	"upgrade.get_versions":         scopeClusterAdmin,
-	"upgrade.mark_directory":       scopeClusterAdmin,
-	"verify.check_logs":            scopeClusterAdmin,
-	"verify.check_range":           scopeClusterAdmin,
 }
 
 // keySet is the union of some sorted prefixes, none of which starts with another.
@@ -267,20 +143,24 @@ func (p *Principal) authorizeSpan(set keySet, right Right, request *kv.Request) 
 }
 
 func (p *Principal) authorizeMethod(request *kv.Request) error {
-	switch scope := methodScopes[request.Method]; {
-	case scope == scopeNodes:
+	scope := kv.ForNodes
+	if declared := request.FindDeclaration(); declared != nil {
+		scope = declared.Rights
+	}
+	switch {
+	case scope == kv.ForNodes:
 		return kv.NewError(kv.StatusDenied, "only nodes may call method %q", request.Method)
-	case scope == scopeUsers:
+	case scope == kv.ForUsers:
 		return nil
-	case scope == scopeKeyAdmin && request.Kind == kv.KindRangeMethod:
+	case scope == kv.ForKeyAdmin && request.Kind == kv.KindRangeMethod:
 		return p.authorizeKey(p.administered, RightAdmin, request.Key)
-	case scope == scopeSpanAdmin || scope == scopeSpanRead:
+	case scope == kv.ForSpanAdmin || scope == kv.ForSpanReader:
 		var arguments spanRequest
 		if codec.Unmarshal(request.Value, &arguments) != nil {
 			return p.AuthorizeClusterAdmin()
 		}
 		bounds := &kv.Request{Key: []byte(arguments.Span.Start), End: []byte(arguments.Span.End)}
-		if scope == scopeSpanRead {
+		if scope == kv.ForSpanReader {
 			return p.authorizeSpan(p.readable, RightRead, bounds)
 		}
 		return p.authorizeSpan(p.administered, RightAdmin, bounds)

@@ -232,3 +232,24 @@ func (u *User) GetGrantedRights(prefix keyspace.Key) Right {
 func (u *User) findGrantIndex(prefix keyspace.Key) (int, bool) {
 	return slices.BinarySearchFunc(u.Grants, prefix, func(grant Grant, prefix keyspace.Key) int { return cmp.Compare(grant.Prefix, prefix) })
 }
+
+// Describe is for the audit log. It tests the variants in the order of Users.ApplyChange.
+func (c Change) Describe() string {
+	switch {
+	case len(c.AdoptedRevocations) > 0:
+		return fmt.Sprintf("adopt the revocations of %d deleted users", len(c.AdoptedRevocations))
+	case c.IsCreate:
+		return "create " + c.Name
+	case c.IsDelete:
+		return "delete " + c.Name
+	case c.Grant != nil:
+		return fmt.Sprintf("grant %s on %q to %s", c.Grant.Rights, c.Grant.Prefix, c.Name)
+	case c.Revoke != nil:
+		return fmt.Sprintf("revoke %s on %q from %s", c.Revoke.Rights, c.Revoke.Prefix, c.Name)
+	case c.AddToken != nil:
+		return fmt.Sprintf("add token %s to %s", c.AddToken.GetID(), c.Name)
+	case c.RemoveToken != nil:
+		return fmt.Sprintf("revoke token %s of %s", c.RemoveToken.GetID(), c.Name)
+	}
+	return "invalid"
+}

@@ -2,34 +2,11 @@ package kv
 
 import "github.com/curlew-grid/tierkv/internal/base/keyspace"
 
-// Method names a control operation and fixes its request and response types, which travel as CBOR.
-// A router retries methods, so each must be idempotent or fenced by a version in its request.
-type Method[Request, Response any] struct {
-	Name string
-	// IsReadOnly marks a method without effects, whose timeout is StatusRetry and never StatusUnknown.
-	IsReadOnly bool
-	// IsUrgent marks a small and rare method, which a router sends before its queue and beyond its limit in flight.
-	IsUrgent bool
-}
-
 // Empty is the request or response of a method that needs none.
 type Empty struct{}
 
-// The methods whose responses hold values, and so count in the budget for responses.
-const (
-	ReadSnapshotMethodName  = "snapshot.read"
-	ReadFeedNodeMethodName  = "feed.read_node"
-	ReadFeedRangeMethodName = "feed.read_range"
-)
-
-// IsValueMethod reports whether the request calls one of those.
-func (r *Request) IsValueMethod() bool {
-	return r.Kind == KindNodeMethod && (r.Method == ReadSnapshotMethodName || r.Method == ReadFeedNodeMethodName) ||
-		r.Kind == KindRangeMethod && r.Method == ReadFeedRangeMethodName
-}
-
 // GetRoutes is the node method that returns the node's cached routes and node addresses.
-var GetRoutes = Method[GetRoutesRequest, GetRoutesResponse]{Name: "node.get_routes", IsReadOnly: true}
+var GetRoutes = NewQuery[GetRoutesRequest, GetRoutesResponse]("node.get_routes", ForUsers, MetadataMemory)
 
 // GetRoutesRequest selects the routes that overlap Span. An empty span selects none.
 type GetRoutesRequest struct {

@@ -16,7 +16,8 @@ import (
 const linkProbeTimeout = 3 * time.Second
 
 // probeLinks makes a node call each of the given nodes, and returns those that did not answer.
-var probeLinks = kv.Method[[]keyspace.NodeID, []keyspace.NodeID]{Name: "control.probe_links", IsReadOnly: true}
+var probeLinks = kv.NewQuery[[]keyspace.NodeID, []keyspace.NodeID](
+	"control.probe_links", kv.ForNodes, kv.MetadataMemory)
 
 func (s *service) handleLinkProbe(nodeIDs []keyspace.NodeID) ([]keyspace.NodeID, error) {
 	deadline, unreachableIDs := s.Scheduler.Now().Add(linkProbeTimeout), slices.Clone(nodeIDs)

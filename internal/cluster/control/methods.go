@@ -16,41 +16,66 @@ import (
 // Range methods of the system range. Their routing key is keyspace.SystemKey.
 var (
 	// Join adds a node to the cluster.
-	Join = kv.Method[JoinRequest, JoinResponse]{Name: "control.join"}
+	Join = kv.NewCommand[JoinRequest, JoinResponse](
+		"control.join", kv.ForNodes, kv.AuditName, kv.FenceByField("Node.Token"), kv.MetadataMemory)
 	// AllocateRangeIDs reserves the given number of consecutive range IDs and returns the first.
-	AllocateRangeIDs = kv.Method[int, keyspace.RangeID]{Name: "control.allocate_range_ids"}
+	AllocateRangeIDs = kv.NewCommand[int, keyspace.RangeID](
+		"control.allocate_range_ids", kv.ForClusterAdmin, kv.AuditName, kv.NoFence("a repetition only skips IDs"),
+		kv.MetadataMemory)
 	// GetSystemState reads the system state linearizably.
-	GetSystemState = kv.Method[kv.Empty, *system.State]{Name: "control.get_system_state", IsReadOnly: true}
+	GetSystemState = kv.NewQuery[kv.Empty, *system.State](
+		"control.get_system_state", kv.ForClusterAdmin, kv.MetadataMemory)
 	// SetSettings changes settings and returns the new state.
-	SetSettings = kv.Method[fencing.Request[system.SetSettings], *system.State]{Name: "control.set_settings"}
+	SetSettings = kv.NewCommand[fencing.Request[system.SetSettings], *system.State](
+		"control.set_settings", kv.ForClusterAdmin, fencing.AuditChange(describeSettings), kv.FenceByTicket,
+		kv.MetadataMemory)
 	// SetNodeState starts or cancels a drain or decommission and returns the new state.
-	SetNodeState = kv.Method[fencing.Request[system.SetNodeState], *system.State]{Name: "control.set_node_state"}
+	SetNodeState = kv.NewCommand[fencing.Request[system.SetNodeState], *system.State](
+		"control.set_node_state", kv.ForClusterAdmin, fencing.AuditChange(kv.FormatFields[system.SetNodeState]),
+		kv.FenceByTicket, kv.MetadataMemory)
 	// ChangeUser edits a user and returns the new state.
-	ChangeUser = kv.Method[fencing.Request[access.Change], *system.State]{Name: "control.change_user"}
+	ChangeUser = kv.NewCommand[fencing.Request[access.Change], *system.State](
+		"control.change_user", kv.ForClusterAdmin, fencing.AuditChange(access.Change.Describe), kv.FenceByTicket,
+		kv.MetadataMemory)
 	// SetRestore begins, advances or ends a restore and returns the new state.
-	SetRestore = kv.Method[system.Restore, *system.State]{Name: "control.set_restore"}
+	SetRestore = kv.NewCommand[system.Restore, *system.State](
+		"control.set_restore", kv.ForClusterAdmin, kv.AuditArguments(kv.FormatFields[system.Restore]),
+		kv.FenceByField("Sequence"), kv.MetadataMemory)
 	// DescribePlacement returns the coordinator's remaining work, in detail for the given nodes.
-	DescribePlacement = kv.Method[[]keyspace.NodeID, PlacementStatus]{Name: "control.describe_placement", IsReadOnly: true}
+	DescribePlacement = kv.NewQuery[[]keyspace.NodeID, PlacementStatus](
+		"control.describe_placement", kv.ForClusterAdmin, kv.MetadataMemory)
 	// HoldRanges keeps the coordinator from moving ranges for the sake of balance, until the duration passes.
 	// It changes no key, range or setting, so it counts as read-only.
-	HoldRanges = kv.Method[HoldRequest, kv.Empty]{Name: "control.hold_ranges", IsReadOnly: true}
+	HoldRanges = kv.NewCommand[HoldRequest, kv.Empty](
+		"control.hold_ranges", kv.ForClusterAdmin, kv.NoAudit("it accompanies a move, which is recorded"),
+		kv.NoFence("a hold expires, and only delays balancing"), kv.MetadataMemory, kv.Repeatable)
 	// PauseBalancing suspends auto_balance for a duration of at most a minute, or until the coordinator loses leadership.
-	PauseBalancing = kv.Method[time.Duration, kv.Empty]{Name: "control.pause_balancing", IsReadOnly: true}
+	PauseBalancing = kv.NewCommand[time.Duration, kv.Empty](
+		"control.pause_balancing", kv.ForClusterAdmin, kv.NoAudit("it accompanies splits, which are recorded"),
+		kv.NoFence("a pause expires within a minute"), kv.MetadataMemory, kv.Repeatable)
 	// PlanStripes returns the result of placement.PlanStripes.
-	PlanStripes = kv.Method[StripeRequest, [][]keyspace.NodeID]{Name: "control.plan_stripes", IsReadOnly: true}
+	PlanStripes = kv.NewQuery[StripeRequest, [][]keyspace.NodeID](
+		"control.plan_stripes", kv.ForClusterAdmin, kv.MetadataMemory)
 
-	setBucketLabel = kv.Method[system.Token, *system.State]{Name: "control.set_bucket_label"}
-	sendReport     = kv.Method[reportRequest, reportResponse]{Name: "control.report", IsReadOnly: true}
+	setBucketLabel = kv.NewCommand[system.Token, *system.State](
+		"control.set_bucket_label", kv.ForNodes, kv.AuditName, kv.NoFence("only the first label takes effect"),
+		kv.MetadataMemory)
+	sendReport = kv.NewCommand[reportRequest, reportResponse](
+		"control.report", kv.ForNodes, kv.AuditName, kv.NoFence("the next report replaces it"), kv.MetadataMemory,
+		kv.Repeatable)
 )
 
 // Node methods. They need no quorum.
 var (
 	// DescribeNode returns a node's load and the ranges that it leads.
-	DescribeNode = kv.Method[DescribeNodeRequest, NodeDescription]{Name: "control.describe_node", IsReadOnly: true}
+	DescribeNode = kv.NewQuery[DescribeNodeRequest, NodeDescription](
+		"control.describe_node", kv.ForClusterAdmin, kv.MetadataMemory)
 	// WaitSystemVersion returns once the node has the given version of the system state.
-	WaitSystemVersion = kv.Method[system.Version, kv.Empty]{Name: "control.wait_system_version", IsReadOnly: true}
+	WaitSystemVersion = kv.NewQuery[system.Version, kv.Empty](
+		"control.wait_system_version", kv.ForClusterAdmin, kv.MetadataMemory)
 
-	listRouteChanges = kv.Method[routesRequest, routesResponse]{Name: "control.list_route_changes", IsReadOnly: true}
+	listRouteChanges = kv.NewQuery[routesRequest, routesResponse](
+		"control.list_route_changes", kv.ForNodes, kv.MetadataMemory)
 )
 
 // JoinRequest is the request of Join.
@@ -203,3 +228,5 @@ type routeCursor struct {
 	ResumeKey   keyspace.Key      `cbor:"3,keyasint,omitempty"`
 	NextVersion directory.Version `cbor:"4,keyasint,omitempty"`
 }
+
+func describeSettings(change system.SetSettings) string { return kv.FormatFields(change.Assignments) }

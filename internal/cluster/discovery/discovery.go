@@ -28,7 +28,9 @@ const (
 	maxHintAge = 30
 )
 
-var exchangeHints = kv.Method[message, message]{Name: "discovery.exchange_hints", IsReadOnly: true}
+var exchangeHints = kv.NewCommand[message, message](
+	"discovery.exchange_hints", kv.ForNodes, kv.AuditName,
+	kv.NoFence("a hint proves nothing, and is verified before use"), kv.MetadataMemory, kv.Repeatable)
 
 type message struct {
 	ClusterID            keyspace.ClusterID       `cbor:"1,keyasint"`

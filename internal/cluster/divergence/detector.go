@@ -35,7 +35,8 @@ const (
 )
 
 // listDigests returns the digests of those of the given ranges of which the node has data.
-var listDigests = kv.Method[[]keyspace.RangeID, []stateDigest]{Name: "divergence.list_digests", IsReadOnly: true}
+var listDigests = kv.NewQuery[[]keyspace.RangeID, []stateDigest](
+	"divergence.list_digests", kv.ForNodes, kv.MetadataMemory)
 
 type stateDigest struct {
 	RangeID      keyspace.RangeID  `cbor:"1,keyasint"`

@@ -19,9 +19,8 @@ import (
 // the nodes that use the copy may be the majority.
 
 // getObjectVersion is the node method that looks for an object in that node's bucket.
-var getObjectVersion = kv.Method[versionRequest, objstore.Version]{
-	Name: "ownership.get_object_version", IsReadOnly: true, IsUrgent: true,
-}
+var getObjectVersion = kv.NewQuery[versionRequest, objstore.Version](
+	"ownership.get_object_version", kv.ForNodes, kv.MetadataMemory, kv.Urgent)
 
 type versionRequest struct {
 	Name    string        `cbor:"1,keyasint"`

@@ -25,10 +25,14 @@ const endpointWitnessCount = 8
 
 var (
 	// getEndpoint and getEndpointVote are node methods, and the others are range methods of the system range.
-	getEndpoint     = kv.Method[kv.Empty, string]{Name: "ownership.get_endpoint", IsReadOnly: true}
-	getEndpointVote = kv.Method[versionRequest, endpointVote]{Name: "ownership.get_endpoint_vote", IsReadOnly: true, IsUrgent: true}
-	changeBucket    = kv.Method[system.ChangeBucket, *system.State]{Name: "ownership.change_bucket"}
-	acceptBucket    = kv.Method[fencing.Request[string], *system.State]{Name: "ownership.accept_bucket"}
+	getEndpoint     = kv.NewQuery[kv.Empty, string]("ownership.get_endpoint", kv.ForClusterAdmin, kv.MetadataMemory)
+	getEndpointVote = kv.NewQuery[versionRequest, endpointVote](
+		"ownership.get_endpoint_vote", kv.ForNodes, kv.MetadataMemory, kv.Urgent)
+	changeBucket = kv.NewCommand[system.ChangeBucket, *system.State](
+		"ownership.change_bucket", kv.ForNodes, kv.AuditName, kv.FenceByField("AcceptCount"), kv.MetadataMemory)
+	acceptBucket = kv.NewCommand[fencing.Request[string], *system.State](
+		"ownership.accept_bucket", kv.ForClusterAdmin, fencing.AuditChange(kv.FormatFields[string]), kv.FenceByTicket,
+		kv.MetadataMemory)
 )
 
 type endpointVote struct {
@@ -70,12 +74,17 @@ func (c *bucketComparer) serveAcceptBucket(_ nodeapi.RangeTarget, request fencin
 	return fencing.CommitCommand(c.Services, request.Ticket, system.Command{ChangeBucket: change})
 }
 
+// requestChange fails if an operator has accepted a bucket since change.AcceptCount was read, so that the probe is repeated.
 func (c *bucketComparer) requestChange(change system.ChangeBucket) error {
 	state, err := router.CallRange(c.Router, changeBucket, keyspace.SystemKey, change, c.Scheduler.Now().Add(retryTimeout))
-	if err == nil {
-		c.Host.SetSystemState(state)
+	if err != nil {
+		return err
 	}
-	return err
+	c.Host.SetSystemState(state)
+	if state.Bucket.AcceptCount != change.AcceptCount {
+		return errors.New("an operator has accepted a bucket meanwhile")
+	}
+	return nil
 }
 
 func (c *bucketComparer) getBucketIdentity() system.BucketIdentity {
@@ -91,11 +100,12 @@ func (c *bucketComparer) registerEndpoint(probeName string, version objstore.Ver
 	if !c.needsRegistration() {
 		return nil
 	}
+	acceptCount := c.getBucketIdentity().AcceptCount
 	witnessEndpoint, err := c.findPermittedEndpoint(probeName, version, c.Scheduler.Now().Add(maxWitnessTimeout))
 	if c.isEndpointRefused.Store(err != nil); err != nil {
 		return err
 	}
-	return c.requestChange(system.ChangeBucket{Endpoint: c.endpoint, WitnessEndpoint: witnessEndpoint})
+	return c.requestChange(system.ChangeBucket{Endpoint: c.endpoint, WitnessEndpoint: witnessEndpoint, AcceptCount: acceptCount})
 }
 
 // findPermittedEndpoint returns one that leads to an object that this node has stored.

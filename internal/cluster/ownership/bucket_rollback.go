@@ -55,7 +55,8 @@ func (c *bucketComparer) confirmToken(stored *ownerRecord) error {
 		detector.confirmedSequence.Store(uint64(stored.Token.Sequence))
 		return nil
 	}
-	if err := c.requestChange(system.ChangeBucket{IsRolledBack: true}); err != nil {
+	change := system.ChangeBucket{IsRolledBack: true, AcceptCount: c.getBucketIdentity().AcceptCount}
+	if err := c.requestChange(change); err != nil {
 		return err
 	}
 	detector.isSuspected.Store(false)

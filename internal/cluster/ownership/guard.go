@@ -42,10 +42,17 @@ var ErrStopRequested = errors.New("the moved node was stopped while it waited fo
 
 // Range methods of the system range.
 var (
-	getStatus  = kv.Method[kv.Empty, status]{Name: "ownership.get_status", IsReadOnly: true}
-	renewToken = kv.Method[kv.Empty, renewal]{Name: "ownership.renew_token", IsReadOnly: true}
-	getHistory = kv.Method[kv.Empty, system.Ownership]{Name: "ownership.get_history", IsReadOnly: true, IsUrgent: true}
-	grantLease = kv.Method[leaseRequest, leaseGrant]{Name: "ownership.grant_lease", IsReadOnly: true, IsUrgent: true}
+	getStatus = kv.NewQuery[kv.Empty, status](
+		"ownership.get_status", kv.ForClusterAdmin, kv.OwnMemoryLimit("the bytes are those of one owner record"))
+	renewToken = kv.NewCommand[kv.Empty, renewal](
+		"ownership.renew_token", kv.ForNodes, kv.AuditName,
+		kv.NoFence("the leader renews the token periodically anyway"), kv.MetadataMemory, kv.Repeatable)
+	getHistory = kv.NewQuery[kv.Empty, system.Ownership](
+		"ownership.get_history", kv.ForNodes, kv.MetadataMemory, kv.Urgent)
+	grantLease = kv.NewCommand[leaseRequest, leaseGrant](
+		"ownership.grant_lease", kv.ForNodes, kv.AuditName,
+		kv.NoFence("only its caller gains the lease, counted from its own request"), kv.MetadataMemory, kv.Repeatable,
+		kv.Urgent)
 )
 
 // status has only a Term while the system leader does not know whether its history is the owner.

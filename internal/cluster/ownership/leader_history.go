@@ -16,7 +16,8 @@ import (
 const maxLedTermCount = 64
 
 // readLeaderHistory is the node method that returns what a process knows of the lease requests of some nodes.
-var readLeaderHistory = kv.Method[[]keyspace.NodeID, leaderReport]{Name: "ownership.read_leader_history", IsReadOnly: true}
+var readLeaderHistory = kv.NewQuery[[]keyspace.NodeID, leaderReport](
+	"ownership.read_leader_history", kv.ForNodes, kv.MetadataMemory)
 
 type leaderReport struct {
 	// Terms are those of the system range in which the process has led. No other process has granted a lease in them.

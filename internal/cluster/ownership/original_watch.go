@@ -12,7 +12,9 @@ import (
 )
 
 // restartTakeover is a range method of the system range.
-var restartTakeover = kv.Method[kv.Empty, status]{Name: "ownership.restart_takeover", IsReadOnly: true}
+var restartTakeover = kv.NewCommand[kv.Empty, status](
+	"ownership.restart_takeover", kv.ForNodes, kv.AuditName, kv.NoFence("it only prolongs a wait"),
+	kv.OwnMemoryLimit("the bytes are those of one owner record"), kv.Repeatable)
 
 // The values of renewer.takeoverPhase.
 const (

@@ -24,7 +24,8 @@ const (
 )
 
 // describeMember takes the ID of the calling node.
-var describeMember = kv.Method[keyspace.NodeID, memberView]{Name: "ownership.describe_member", IsReadOnly: true}
+var describeMember = kv.NewQuery[keyspace.NodeID, memberView](
+	"ownership.describe_member", kv.ForNodes, kv.MetadataMemory)
 
 // memberView is what a running member knows of its cluster.
 type memberView struct {

@@ -29,8 +29,10 @@ const (
 
 // The request of both methods is the version that the caller has.
 var (
-	confirmAtLeader = kv.Method[system.Version, confirmation]{Name: "statesync.confirm_at_leader", IsReadOnly: true}
-	confirmAtRelay  = kv.Method[system.Version, confirmation]{Name: "statesync.confirm_at_relay", IsReadOnly: true}
+	confirmAtLeader = kv.NewQuery[system.Version, confirmation](
+		"statesync.confirm_at_leader", kv.ForNodes, kv.MetadataMemory)
+	confirmAtRelay = kv.NewQuery[system.Version, confirmation](
+		"statesync.confirm_at_relay", kv.ForNodes, kv.MetadataMemory)
 )
 
 // confirmation states that the caller, once it has State, lacks no change that is older than Age.

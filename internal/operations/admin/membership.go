@@ -13,7 +13,8 @@ import (
 
 // SurveyMembership is a node method that answers from a survey that began after the call arrived.
 // After a power loss every node needs such a survey, and one serves all that have asked meanwhile.
-var SurveyMembership = kv.Method[keyspace.NodeID, Membership]{Name: "node.survey_membership", IsReadOnly: true}
+var SurveyMembership = kv.NewQuery[keyspace.NodeID, Membership](
+	"node.survey_membership", kv.ForNodes, kv.MetadataMemory)
 
 // Membership is what a survey says about the ranges of one node.
 type Membership struct {

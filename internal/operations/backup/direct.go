@@ -25,10 +25,13 @@ const (
 )
 
 // copyDirectly is routed like readObject. It returns false if the location already had an intact copy.
-var copyDirectly = kv.Method[directRequest, bool]{Name: "backup.copy_object"}
+var copyDirectly = kv.NewCommand[directRequest, bool](
+	"backup.copy_object", kv.ForClusterAdmin, kv.AuditName, kv.FenceByField("Restore.Sequence"), kv.MetadataMemory)
 
 // copyWithKMSKey is copyDirectly under a name that release 0.3 refuses, since it would ignore BucketAddress.KMSKey.
-var copyWithKMSKey = kv.Method[directRequest, bool]{Name: "backup.copy_with_kms_key"}
+var copyWithKMSKey = kv.NewCommand[directRequest, bool](
+	"backup.copy_with_kms_key", kv.ForClusterAdmin, kv.AuditName, kv.FenceByField("Restore.Sequence"),
+	kv.MetadataMemory)
 
 // BucketAddress names a Location in a bucket. It has no endpoint and no credentials: a node uses only its own, so no
 // request can make it contact another server.

@@ -32,19 +32,28 @@ const (
 
 // readObject and writeObject do not use their range. Their routing key, which lies in the object, spreads them over the nodes that are up.
 var (
-	readObject   = kv.Method[readRequest, readResponse]{Name: "backup.read_object", IsReadOnly: true}
-	writeObject  = kv.Method[writeRequest, writeResponse]{Name: "backup.write_object"}
-	measureRange = kv.Method[nodeapi.CallerVersion, rangeSize]{Name: "backup.measure_range", IsReadOnly: true}
+	readObject = kv.NewQuery[readRequest, readResponse](
+		"backup.read_object", kv.ForClusterAdmin,
+		kv.OwnMemoryLimit("a response has chunkSize bytes at most, and only a cluster admin gets one"))
+	writeObject = kv.NewCommand[writeRequest, writeResponse](
+		"backup.write_object", kv.ForClusterAdmin, kv.AuditName, kv.FenceByField("Header.Restore.Sequence"),
+		kv.MetadataMemory)
+	measureRange = kv.NewQuery[nodeapi.CallerVersion, rangeSize](
+		"backup.measure_range", kv.ForClusterAdmin, kv.MetadataMemory)
 	// fenceRange is measureRange after the range has logged that the given restore is in progress.
-	fenceRange = kv.Method[system.Restore, rangeSize]{Name: "backup.fence_range"}
+	fenceRange = kv.NewCommand[system.Restore, rangeSize](
+		"backup.fence_range", kv.ForClusterAdmin, kv.AuditName, kv.FenceByField("Sequence"), kv.MetadataMemory)
 	// loadManifest returns the span that it has loaded: the part of the request that the range owns.
-	loadManifest = kv.Method[loadRequest, keyspace.Span]{Name: "backup.load_manifest"}
+	loadManifest = kv.NewCommand[loadRequest, keyspace.Span](
+		"backup.load_manifest", kv.ForClusterAdmin, kv.AuditName, kv.FenceByField("Restore.Sequence"),
+		kv.MetadataMemory)
 	// getRestore is routed by keyspace.SystemKey. Unlike control.GetSystemState, its cost does not grow with the cluster.
-	getRestore = kv.Method[kv.Empty, restoreStatus]{Name: "backup.get_restore", IsReadOnly: true}
+	getRestore = kv.NewQuery[kv.Empty, restoreStatus]("backup.get_restore", kv.ForNodes, kv.MetadataMemory)
 	// checkVersion is a node method.
-	checkVersion = kv.Method[nodeapi.CallerVersion, kv.Empty]{Name: "backup.check_version", IsReadOnly: true}
+	checkVersion = kv.NewQuery[nodeapi.CallerVersion, kv.Empty](
+		"backup.check_version", kv.ForClusterAdmin, kv.MetadataMemory)
 	// listObjects is a node method that takes a continuation token.
-	listObjects = kv.Method[string, objectPage]{Name: "backup.list_objects", IsReadOnly: true}
+	listObjects = kv.NewQuery[string, objectPage]("backup.list_objects", kv.ForClusterAdmin, kv.MetadataMemory)
 )
 
 type readRequest struct {

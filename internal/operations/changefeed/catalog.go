@@ -27,7 +27,8 @@ const (
 )
 
 // startMethod is a range method.
-var startMethod = kv.Method[feedapi.Reference, startResponse]{Name: "feed.start_range"}
+var startMethod = kv.NewCommand[feedapi.Reference, startResponse](
+	"feed.start_range", kv.ForNodes, kv.AuditName, kv.FenceByField("SystemVersion"), kv.MetadataMemory)
 
 type startResponse struct {
 	Span keyspace.Span `cbor:"1,keyasint"`
@@ -135,7 +136,8 @@ func (s *service) serveDelete(target nodeapi.RangeTarget, reference feedapi.Refe
 }
 
 // interruptMethod is routed by keyspace.SystemKey.
-var interruptMethod = kv.Method[interruptRequest, kv.Empty]{Name: "feed.interrupt"}
+var interruptMethod = kv.NewCommand[interruptRequest, kv.Empty](
+	"feed.interrupt", kv.ForNodes, kv.AuditName, kv.FenceByField("IDs"), kv.MetadataMemory)
 
 type interruptRequest struct {
 	// IDs keeps a delayed attempt from interrupting a later feed (I17).

@@ -33,7 +33,7 @@ type Explanation struct {
 	Failure string `cbor:"6,keyasint,omitempty"`
 }
 
-var explainKey = kv.Method[kv.Empty, Explanation]{Name: "range.explain_key", IsReadOnly: true}
+var explainKey = kv.NewQuery[kv.Empty, Explanation]("range.explain_key", kv.ForKeyAdmin, kv.MetadataMemory)
 
 // ExplainKey asks the leader of the key's range. With an error, it still returns as much as is known; a zero range ID means nothing.
 func ExplainKey(r *router.Router, key keyspace.Key, deadline time.Time) (Explanation, error) {

@@ -21,12 +21,15 @@ const (
 )
 
 var (
-	getRules = kv.Method[kv.Empty, keygroup.Rules]{Name: "key_group.get_rules", IsReadOnly: true}
+	getRules = kv.NewQuery[kv.Empty, keygroup.Rules]("key_group.get_rules", kv.ForUsers, kv.MetadataMemory)
 	// getLeaderRules is a range method.
-	getLeaderRules = kv.Method[kv.Empty, keygroup.Rules]{Name: "key_group.get_leader_rules", IsReadOnly: true}
-	changeRules    = kv.Method[fencing.Request[system.ChangeKeyGroups], *system.State]{Name: "key_group.change_rules"}
+	getLeaderRules = kv.NewQuery[kv.Empty, keygroup.Rules](
+		"key_group.get_leader_rules", kv.ForUsers, kv.MetadataMemory)
+	changeRules = kv.NewCommand[fencing.Request[system.ChangeKeyGroups], *system.State](
+		"key_group.change_rules", kv.ForClusterAdmin, fencing.AuditChange(describeChange), kv.FenceByTicket,
+		kv.MetadataMemory)
 	// checkRange is refused with StatusRetry until the range obeys the rules of a system version.
-	checkRange = kv.Method[system.Version, kv.Route]{Name: "key_group.check_range", IsReadOnly: true}
+	checkRange = kv.NewQuery[system.Version, kv.Route]("key_group.check_range", kv.ForClusterAdmin, kv.MetadataMemory)
 )
 
 // GetRules reads the rules linearizably. It needs the admin right.
@@ -94,4 +97,14 @@ func commitChange(r *router.Router, change system.ChangeKeyGroups, deadline time
 	}
 	admin.DistributeState(r, state, deadline)
 	return state, nil
+}
+
+func describeChange(c system.ChangeKeyGroups) string {
+	switch {
+	case len(c.Adopted) > 0:
+		return fmt.Sprintf("adopt %d rules", len(c.Adopted))
+	case c.Change.ComponentCount == 0:
+		return fmt.Sprintf("delete the rule of %q", c.Change.Prefix)
+	}
+	return fmt.Sprintf("set %q to %d components", c.Change.Prefix, c.Change.ComponentCount)
 }

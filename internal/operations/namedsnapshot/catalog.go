@@ -29,7 +29,8 @@ const (
 	reconcileDelay = 5 * time.Second
 )
 
-var getLastEpochMethod = kv.Method[keyspace.ClusterID, keyspace.GCEpoch]{Name: "snapshot.get_last_epoch", IsReadOnly: true}
+var getLastEpochMethod = kv.NewQuery[keyspace.ClusterID, keyspace.GCEpoch](
+	"snapshot.get_last_epoch", kv.ForClusterAdmin, kv.MetadataMemory)
 
 // GetLastEpoch returns the highest GC epoch of the objects that the live snapshots of a cluster name, or zero.
 func GetLastEpoch(r *router.Router, clusterID keyspace.ClusterID, deadline time.Time) (keyspace.GCEpoch, error) {

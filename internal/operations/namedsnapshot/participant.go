@@ -38,12 +38,17 @@ const (
 
 var (
 	// pauseMethod pauses the node's range changes, and returns Replicas.ListStableSpans.
-	pauseMethod = kv.Method[keyspace.Span, []keyspace.Span]{Name: "snapshot.pause_changes", IsReadOnly: true}
-	holdMethod  = kv.Method[keyspace.Span, holdToken]{Name: "snapshot.hold_writes", IsReadOnly: true, IsUrgent: true}
+	pauseMethod = kv.NewCommand[keyspace.Span, []keyspace.Span](
+		"snapshot.pause_changes", kv.ForNodes, kv.AuditName, kv.NoFence("a pause expires"), kv.MetadataMemory,
+		kv.Repeatable)
+	holdMethod = kv.NewCommand[keyspace.Span, holdToken](
+		"snapshot.hold_writes", kv.ForNodes, kv.AuditName, kv.NoFence("a hold expires"), kv.MetadataMemory,
+		kv.Repeatable, kv.Urgent)
 	// releaseMethod returns the spans in which it has proposed the barrier.
-	releaseMethod = kv.Method[releaseRequest, []keyspace.Span]{Name: "snapshot.release_writes", IsUrgent: true}
+	releaseMethod = kv.NewCommand[releaseRequest, []keyspace.Span](
+		"snapshot.release_writes", kv.ForNodes, kv.AuditName, kv.FenceByField("Token"), kv.MetadataMemory, kv.Urgent)
 	// collectMethod is a range method.
-	collectMethod = kv.Method[collectRequest, capturedRange]{Name: "snapshot.get_capture", IsReadOnly: true}
+	collectMethod = kv.NewQuery[collectRequest, capturedRange]("snapshot.get_capture", kv.ForNodes, kv.MetadataMemory)
 )
 
 // holdToken is random. A release must name it, so that a delayed one cannot end a hold that began after the instant.

@@ -33,7 +33,8 @@ const (
 )
 
 // ReadRangeMethod is a node method that returns one range of a snapshot, for a backup.
-var ReadRangeMethod = kv.Method[snapshotapi.RangeRequest, tiering.ExportedRange]{Name: "snapshot.read_range", IsReadOnly: true}
+var ReadRangeMethod = kv.NewQuery[snapshotapi.RangeRequest, tiering.ExportedRange](
+	"snapshot.read_range", kv.ForClusterAdmin, kv.MetadataMemory)
 
 // readServer serves and verifies snapshots on any node.
 type readServer struct {

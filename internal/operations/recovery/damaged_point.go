@@ -17,7 +17,8 @@ const tableCheckConcurrency = 8
 
 // checkEntry is a range method. It fails if loadEntry would discard a copy of a table that is damaged in the point,
 // and otherwise returns the part of the entry that the range owns.
-var checkEntry = kv.Method[loadRequest, keyspace.Span]{Name: "recovery.check_entry", IsReadOnly: true}
+var checkEntry = kv.NewQuery[loadRequest, keyspace.Span](
+	"recovery.check_entry", kv.ForClusterAdmin, kv.MetadataMemory)
 
 func (s *service) serveCheckEntry(target nodeapi.RangeTarget, request loadRequest) (keyspace.Span, error) {
 	if !request.Entry.Span.ContainsKey(target.Key) || target.State.System != nil {

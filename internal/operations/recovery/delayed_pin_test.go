@@ -37,7 +37,7 @@ func requirePinRefused(t *testing.T, c *nodetest.Cluster, pin system.RecoveryPin
 		system.RecoveryCommand
 		Caller nodeapi.CallerVersion `cbor:"100,keyasint,omitzero"`
 	}
-	method := kv.Method[request, *system.State]{Name: "recovery.commit_command"}
+	method := kv.NewUndeclaredMethod[request, *system.State]("recovery.commit_command")
 	_, err := router.CallRange(c.Router, method, keyspace.SystemKey, request{system.RecoveryCommand{SetPin: &pin}, caller}, c.GetDeadline())
 	if actual := c.ReadSystemState().Recovery.Pin; actual.IsActive() || err == nil || !strings.Contains(err.Error(), expectedText) {
 		t.Errorf("the pin is %+v and the error %v, expected a refusal with %q", actual, err, expectedText)

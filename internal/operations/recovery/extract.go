@@ -31,7 +31,9 @@ const (
 )
 
 // extractPiece is the node method that turns the sources of a piece into cold data. It changes no replica.
-var extractPiece = kv.Method[extractRequest, extraction]{Name: "recovery.extract_piece"}
+var extractPiece = kv.NewCommand[extractRequest, extraction](
+	"recovery.extract_piece", kv.ForNodes, kv.AuditName,
+	kv.NoFence("it stores only objects that nothing references yet"), kv.MetadataMemory)
 
 type extractRequest struct {
 	Point   system.RecoveryPoint `cbor:"1,keyasint"`

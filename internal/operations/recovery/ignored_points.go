@@ -14,9 +14,11 @@ import (
 // Node methods.
 var (
 	// checkLastCopies fails if only points outside KeptPoints hold a part of Spans.
-	checkLastCopies = kv.Method[lastCopiesRequest, kv.Empty]{Name: "recovery.check_last_copies", IsReadOnly: true}
+	checkLastCopies = kv.NewQuery[lastCopiesRequest, kv.Empty](
+		"recovery.check_last_copies", kv.ForClusterAdmin, kv.MetadataMemory)
 	// checkOwnerRecord fails if a cluster's owner record is absent.
-	checkOwnerRecord = kv.Method[keyspace.ClusterID, kv.Empty]{Name: "recovery.check_owner_record", IsReadOnly: true}
+	checkOwnerRecord = kv.NewQuery[keyspace.ClusterID, kv.Empty](
+		"recovery.check_owner_record", kv.ForClusterAdmin, kv.MetadataMemory)
 )
 
 type lastCopiesRequest struct {

@@ -12,7 +12,8 @@ import (
 )
 
 // inspectPiece is the node method that finds what extractPiece would need a choice of the operator for. It stores nothing.
-var inspectPiece = kv.Method[inspectRequest, inspection]{Name: "recovery.inspect_piece", IsReadOnly: true}
+var inspectPiece = kv.NewQuery[inspectRequest, inspection](
+	"recovery.inspect_piece", kv.ForClusterAdmin, kv.MetadataMemory)
 
 type inspectRequest struct {
 	extractRequest

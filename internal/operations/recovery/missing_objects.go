@@ -16,9 +16,8 @@ import (
 var ErrMissingObjects = errors.New("objects are missing or truncated")
 
 // findMissingObjects is a node method.
-var findMissingObjects = kv.Method[objectsRequest, []recoverypoint.MissingObject]{
-	Name: "recovery.check_objects", IsReadOnly: true,
-}
+var findMissingObjects = kv.NewQuery[objectsRequest, []recoverypoint.MissingObject](
+	"recovery.check_objects", kv.ForClusterAdmin, kv.MetadataMemory)
 
 type objectsRequest struct {
 	Point system.RecoveryPoint `cbor:"1,keyasint"`

@@ -24,13 +24,18 @@ const installRetryInterval = 100 * time.Millisecond
 
 // Node methods.
 var (
-	checkOwnerStopped = kv.Method[tokenRequest, ownership.TokenObservation]{
-		Name: "recovery.check_owner_stopped", IsReadOnly: true,
-	}
-	applyFence        = kv.Method[fenceRequest, kv.Empty]{Name: "recovery.apply_fence"}
-	storeFence        = kv.Method[kv.Empty, kv.Empty]{Name: "recovery.store_fence", IsReadOnly: true}
-	createSystemRange = kv.Method[fenceRequest, kv.Empty]{Name: "recovery.create_system_range"}
-	createRange       = kv.Method[createRequest, kv.Empty]{Name: "recovery.create_range"}
+	checkOwnerStopped = kv.NewQuery[tokenRequest, ownership.TokenObservation](
+		"recovery.check_owner_stopped", kv.ForClusterAdmin, kv.MetadataMemory)
+	applyFence = kv.NewCommand[fenceRequest, kv.Empty](
+		"recovery.apply_fence", kv.ForClusterAdmin, kv.AuditName, kv.FenceByField("State.Version"), kv.MetadataMemory)
+	storeFence = kv.NewCommand[kv.Empty, kv.Empty](
+		"recovery.store_fence", kv.ForClusterAdmin, kv.AuditName, kv.NoFence("it only renews the ownership token"),
+		kv.MetadataMemory, kv.Repeatable)
+	createSystemRange = kv.NewCommand[fenceRequest, kv.Empty](
+		"recovery.create_system_range", kv.ForClusterAdmin, kv.AuditName, kv.FenceByField("State.Recovery"),
+		kv.MetadataMemory)
+	createRange = kv.NewCommand[createRequest, kv.Empty](
+		"recovery.create_range", kv.ForClusterAdmin, kv.AuditName, kv.FenceByField("Pin.Sequence"), kv.MetadataMemory)
 )
 
 type fenceRequest struct {

@@ -14,7 +14,8 @@ import (
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
 
-var listReplicas = kv.Method[listRequest, nodeReplicas]{Name: "recovery.list_replicas", IsReadOnly: true}
+var listReplicas = kv.NewQuery[listRequest, nodeReplicas](
+	"recovery.list_replicas", kv.ForClusterAdmin, kv.MetadataMemory)
 
 // nodeSet is sorted.
 type nodeSet []keyspace.NodeID

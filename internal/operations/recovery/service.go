@@ -34,22 +34,33 @@ const (
 
 // Node methods.
 var (
-	listPoints       = kv.Method[kv.Empty, []system.RecoveryPoint]{Name: "recovery.list_points", IsReadOnly: true}
-	readSummaryChunk = kv.Method[chunkRequest, []byte]{Name: "recovery.read_summary", IsReadOnly: true}
+	listPoints = kv.NewQuery[kv.Empty, []system.RecoveryPoint](
+		"recovery.list_points", kv.ForClusterAdmin, kv.MetadataMemory)
+	readSummaryChunk = kv.NewQuery[chunkRequest, []byte](
+		"recovery.read_summary", kv.ForClusterAdmin,
+		kv.OwnMemoryLimit("a response has chunkSize bytes at most, and only a cluster admin gets one"))
 	// checkSource fails where fenceSource would.
-	checkSource = kv.Method[keyspace.ClusterID, successorList]{Name: "recovery.check_source", IsReadOnly: true}
+	checkSource = kv.NewQuery[keyspace.ClusterID, successorList](
+		"recovery.check_source", kv.ForClusterAdmin, kv.MetadataMemory)
 	// checkNoAdoption fails if this cluster has begun to recover another, and has published no point since.
-	checkNoAdoption = kv.Method[kv.Empty, kv.Empty]{Name: "recovery.check_no_adoption", IsReadOnly: true}
-	fenceSource     = kv.Method[keyspace.ClusterID, kv.Empty]{Name: "recovery.fence_source"}
+	checkNoAdoption = kv.NewQuery[kv.Empty, kv.Empty](
+		"recovery.check_no_adoption", kv.ForClusterAdmin, kv.MetadataMemory)
+	fenceSource = kv.NewCommand[keyspace.ClusterID, kv.Empty](
+		"recovery.fence_source", kv.ForClusterAdmin, kv.AuditArguments(keyspace.ClusterID.String),
+		kv.NoFence("no command lifts the fence of a cluster"), kv.MetadataMemory)
 )
 
 // Range methods. The first two are routed by keyspace.SystemKey.
 var (
-	commitCommand = kv.Method[commitRequest, *system.State]{Name: "recovery.commit_command"}
+	commitCommand = kv.NewCommand[commitRequest, *system.State](
+		"recovery.commit_command", kv.ForClusterAdmin, kv.AuditName, kv.FenceByField("SetPin.Sequence"),
+		kv.MetadataMemory)
 	// confirmPin returns the GC epoch, and fails unless the pin is current.
-	confirmPin = kv.Method[system.RecoveryPin, keyspace.GCEpoch]{Name: "recovery.confirm_pin", IsReadOnly: true}
+	confirmPin = kv.NewQuery[system.RecoveryPin, keyspace.GCEpoch](
+		"recovery.confirm_pin", kv.ForNodes, kv.MetadataMemory)
 	// loadEntry returns the span that it has loaded: the part of the entry that the range owns.
-	loadEntry = kv.Method[loadRequest, keyspace.Span]{Name: "recovery.load_entry"}
+	loadEntry = kv.NewCommand[loadRequest, keyspace.Span](
+		"recovery.load_entry", kv.ForClusterAdmin, kv.AuditName, kv.FenceByField("Pin.Sequence"), kv.MetadataMemory)
 )
 
 var errSuperseded = kv.NewError(kv.StatusFailed, "another command has continued, completed or aborted the recovery")

@@ -30,9 +30,12 @@ const (
 
 var (
 	// storeState is routed by keyspace.SystemKey.
-	storeState = kv.Method[kv.Empty, kv.Empty]{Name: "recovery.store_state"}
+	storeState = kv.NewCommand[kv.Empty, kv.Empty](
+		"recovery.store_state", kv.ForClusterAdmin, kv.AuditName,
+		kv.NoFence("it stores the state that is current when it runs"), kv.MetadataMemory)
 	// readStateRecord is a node method.
-	readStateRecord = kv.Method[keyspace.ClusterID, stateRecord]{Name: "recovery.read_state_record", IsReadOnly: true}
+	readStateRecord = kv.NewQuery[keyspace.ClusterID, stateRecord](
+		"recovery.read_state_record", kv.ForClusterAdmin, kv.MetadataMemory)
 )
 
 type stateRecord struct {

@@ -96,7 +96,7 @@ func TestRemovedReplicaDoesNotCountTowardsAMajority(t *testing.T) {
 
 func TestCommandOfAnotherClusterVersionIsRefused(t *testing.T) {
 	nodetest.Run(t, newRangeOptions(3), func(c *nodetest.Cluster) {
-		listReplicas := kv.Method[map[int]int, kv.Empty]{Name: "recovery.list_replicas"}
+		listReplicas := kv.NewUndeclaredMethod[map[int]int, kv.Empty]("recovery.list_replicas")
 		for _, request := range []map[int]int{{}, {4: version.Cluster + 1}} {
 			_, err := router.CallNode(c.Router, listReplicas, 1, request, c.GetDeadline())
 			if !strings.Contains(fmt.Sprint(err), "cluster version") {

@@ -61,7 +61,7 @@ func (s *Sample) combineCounts(other *Sample, combine func(a, b uint64) uint64) 
 }
 
 // GetActivity is the node method that returns what happened on a node after an interval.
-var GetActivity = kv.Method[ActivityRequest, Activity]{Name: "telemetry.get_activity", IsReadOnly: true}
+var GetActivity = kv.NewQuery[ActivityRequest, Activity]("telemetry.get_activity", kv.ForNodes, kv.MetadataMemory)
 
 // ActivityRequest names the last sample and the last change that the caller has.
 type ActivityRequest struct {

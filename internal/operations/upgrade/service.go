@@ -15,9 +15,14 @@ import (
 )
 
 var (
-	getVersions   = kv.Method[kv.Empty, storedVersions]{Name: "upgrade.get_versions", IsReadOnly: true}
-	markDirectory = kv.Method[int, kv.Empty]{Name: "upgrade.mark_directory"}
-	commitVersion = kv.Method[system.FinalizeVersion, *system.State]{Name: "upgrade.commit_version"}
+	getVersions = kv.NewQuery[kv.Empty, storedVersions](
+		"upgrade.get_versions", kv.ForClusterAdmin, kv.MetadataMemory)
+	markDirectory = kv.NewCommand[int, kv.Empty](
+		"upgrade.mark_directory", kv.ForClusterAdmin, kv.AuditName, kv.NoFence("the mark only rises"),
+		kv.MetadataMemory)
+	commitVersion = kv.NewCommand[system.FinalizeVersion, *system.State](
+		"upgrade.commit_version", kv.ForClusterAdmin, kv.AuditName, kv.NoFence("the cluster version only rises"),
+		kv.MetadataMemory)
 )
 
 // storedVersions are the cluster versions in one node's data directory.

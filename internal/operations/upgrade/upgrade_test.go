@@ -217,7 +217,7 @@ func TestRequestsOfPreviousReleaseAreRefusedAfterFinalization(t *testing.T) {
 			"control.report":  {10: version.PreviousCluster},
 			"gc.get_manifest": {1: version.PreviousCluster},
 		} {
-			_, err := router.CallRange(c.Router, kv.Method[map[int]int, kv.Empty]{Name: name}, keyspace.SystemKey, request, c.GetDeadline())
+			_, err := router.CallRange(c.Router, kv.NewUndeclaredMethod[map[int]int, kv.Empty](name), keyspace.SystemKey, request, c.GetDeadline())
 			if !strings.Contains(fmt.Sprint(err), "the cluster is finalized") {
 				t.Errorf("%s returned %v", name, err)
 			}

@@ -16,12 +16,20 @@ import (
 
 const walkConcurrency = 64
 
-var checkRange = kv.Method[Options, rangeReport]{Name: "verify.check_range", IsReadOnly: true}
+var checkRange = kv.NewCommand[Options, rangeReport](
+	"verify.check_range", kv.ForClusterAdmin, kv.AuditSome(describeOptions),
+	kv.NoFence("it replaces only a table that is still referenced and damaged, by equal content"), kv.MetadataMemory,
+	kv.Repeatable)
 
 // Options configures CheckSpanWithOptions.
 type Options struct {
 	// AcceptsUnverifiedCopies lets a damaged object be rebuilt from hot tables of release 0.4, which may lack writes.
 	AcceptsUnverifiedCopies bool `cbor:"1,keyasint,omitempty"`
+}
+
+// describeOptions leaves out an ordinary check, whose repairs change no value.
+func describeOptions(options Options) (arguments string, isRecorded bool) {
+	return kv.FormatFields(options), options.AcceptsUnverifiedCopies
 }
 
 // ProblemKind classifies a Problem.

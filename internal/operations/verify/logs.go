@@ -14,7 +14,7 @@ import (
 // logTimeout ends the wait for a node that has failed since the survey.
 const logTimeout = time.Minute
 
-var checkLogs = kv.Method[kv.Empty, []string]{Name: "verify.check_logs", IsReadOnly: true}
+var checkLogs = kv.NewQuery[kv.Empty, []string]("verify.check_logs", kv.ForClusterAdmin, kv.MetadataMemory)
 
 // checkNodeLogs has each running node read its WAL and checkpoints. The replicas of the others are already unchecked.
 func checkNodeLogs(r *router.Router, deadline time.Time) ([]Problem, error) {

@@ -39,7 +39,7 @@ const (
 	suspicionTimeout, suspicionPollInterval = 5 * time.Second, 100 * time.Millisecond
 )
 
-var getDigest = kv.Method[rangestate.DigestID, digestResponse]{Name: "verify.get_digest", IsReadOnly: true}
+var getDigest = kv.NewQuery[rangestate.DigestID, digestResponse]("verify.get_digest", kv.ForNodes, kv.MetadataMemory)
 
 type digestResponse struct {
 	// IsApplied is set once the replica has applied the entry, and Digest once it has finished.

@@ -21,8 +21,10 @@ const (
 )
 
 var (
-	getSequence    = kv.Method[kv.Empty, system.CommandSequence]{Name: "fencing.get_sequence", IsReadOnly: true}
-	cancelAttempts = kv.Method[Request[kv.Empty], kv.Empty]{Name: "fencing.cancel_attempts"}
+	getSequence = kv.NewQuery[kv.Empty, system.CommandSequence](
+		"fencing.get_sequence", kv.ForClusterAdmin, kv.MetadataMemory)
+	cancelAttempts = kv.NewCommand[Request[kv.Empty], kv.Empty](
+		"fencing.cancel_attempts", kv.ForClusterAdmin, kv.AuditName, kv.FenceByTicket, kv.MetadataMemory)
 )
 
 // ErrNoTicket refuses a request of an earlier release.
@@ -33,6 +35,19 @@ var ErrNoTicket = kv.NewError(kv.StatusInvalid, "the request has no ticket; use 
 type Request[Change any] struct {
 	Ticket system.Ticket `cbor:"100,keyasint"`
 	Change Change        `cbor:"101,keyasint"`
+}
+
+// CheckTicket implements kv.TicketedRequest.
+func (r Request[Change]) CheckTicket() error {
+	if r.Ticket.ID == 0 {
+		return ErrNoTicket
+	}
+	return nil
+}
+
+// AuditChange is kv.AuditArguments for the Change of a Request.
+func AuditChange[Change any](format func(Change) string) kv.Audit {
+	return kv.AuditArguments(func(request Request[Change]) string { return format(request.Change) })
 }
 
 // Condition is checked after each ticket has been read. A change thus never follows a command that was accepted after

@@ -65,7 +65,7 @@ func TestDelayedAttemptDoesNotUndoLaterCommand(t *testing.T) {
 
 // The first command has ended with an unknown outcome, and the second finds nothing to change.
 func TestCommandWithoutEffectCancelsEarlierAttempt(t *testing.T) {
-	changeRules := kv.Method[fencing.Request[system.ChangeRetention], kv.Empty]{Name: "retention.change_rules"}
+	changeRules := kv.NewUndeclaredMethod[fencing.Request[system.ChangeRetention], kv.Empty]("retention.change_rules")
 	for name, second := range map[string]command{
 		"cancellation": func(r *router.Router) error { return fencing.CancelAttempts(r, time.Time{}) },
 		"rule": func(r *router.Router) error {
@@ -104,7 +104,7 @@ func TestConcurrentCommandsAllTakeEffect(t *testing.T) {
 
 func TestRequestWithoutTicketIsRefused(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
-		method := kv.Method[system.SetSettings, *system.State]{Name: control.SetSettings.Name}
+		method := kv.NewUndeclaredMethod[system.SetSettings, *system.State](control.SetSettings.Name)
 		request := system.SetSettings{Assignments: []settings.Assignment{{Name: "gc_paused", Value: "true"}}}
 		if _, err := router.CallRange(c.Router, method, keyspace.SystemKey, request, c.GetDeadline()); kv.GetStatus(err) != kv.StatusInvalid {
 			t.Errorf("the error is %v, expected an invalid argument", err)

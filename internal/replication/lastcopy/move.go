@@ -19,9 +19,11 @@ import (
 
 var (
 	// getHeldGenerationsMethod returns the uploaded generations of a range that the callee's replica has usable copies of.
-	getHeldGenerationsMethod = kv.Method[keyspace.RangeID, heldGenerations]{Name: "node.get_held_generations", IsReadOnly: true}
+	getHeldGenerationsMethod = kv.NewQuery[keyspace.RangeID, heldGenerations](
+		"node.get_held_generations", kv.ForNodes, kv.MetadataMemory)
 	// mustDelayRemovalMethod reports whether the callee has the last hot copies of an object that has not passed its check yet.
-	mustDelayRemovalMethod = kv.Method[removalCheck, bool]{Name: "node.must_delay_removal", IsReadOnly: true}
+	mustDelayRemovalMethod = kv.NewQuery[removalCheck, bool](
+		"node.must_delay_removal", kv.ForNodes, kv.MetadataMemory)
 
 	allGenerations = deletion.Map{}.RaiseSpan(keyspace.Span{}, math.MaxUint64)
 )

@@ -29,7 +29,8 @@ const backfillTimeout = 10 * time.Minute
 
 var (
 	// sendBackfillMethod makes a member offer its tables to a cold replica, and returns once that has installed them.
-	sendBackfillMethod = kv.Method[backfillRequest, backfillResponse]{Name: "node.send_backfill"}
+	sendBackfillMethod = kv.NewCommand[backfillRequest, backfillResponse](
+		"node.send_backfill", kv.ForNodes, kv.AuditName, kv.FenceByField("Replica"), kv.MetadataMemory)
 
 	errBackfillObsolete = errors.New("the replica has changed since the backfill was requested")
 )

@@ -24,8 +24,11 @@ const announcementLifetime = 5
 
 var (
 	// announceColdMethod replaces the list of the ranges in which a node's replica is cold.
-	announceColdMethod = kv.Method[coldAnnouncement, kv.Empty]{Name: "node.announce_cold_replicas"}
-	checkColdMethod    = kv.Method[keyspace.RangeID, bool]{Name: "node.check_cold_replica", IsReadOnly: true}
+	announceColdMethod = kv.NewCommand[coldAnnouncement, kv.Empty](
+		"node.announce_cold_replicas", kv.ForNodes, kv.AuditName,
+		kv.NoFence("the next announcement replaces it, and it only guides the choice of leaders"), kv.MetadataMemory)
+	checkColdMethod = kv.NewQuery[keyspace.RangeID, bool](
+		"node.check_cold_replica", kv.ForNodes, kv.MetadataMemory)
 )
 
 type coldAnnouncement struct {

@@ -18,7 +18,9 @@ const (
 )
 
 // getEvidenceMethod returns the receiver's evidence for the floors of other nodes.
-var getEvidenceMethod = kv.Method[votebound.Request, votebound.PeerEvidence]{Name: "node.get_evidence", IsReadOnly: true, IsUrgent: true}
+var getEvidenceMethod = kv.NewQuery[votebound.Request, votebound.PeerEvidence](
+	"node.get_evidence", kv.ForNodes,
+	kv.OwnMemoryLimit("the bytes are one compact entry for each replica that two nodes share"), kv.Urgent)
 
 // readyAnswer is an answer that waits for no other.
 type readyAnswer struct {

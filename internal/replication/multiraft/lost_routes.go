@@ -30,7 +30,8 @@ type lostRoutes struct {
 }
 
 // raiseEpochsMethod is a node method, since the lost routes keep a range method from reaching its range.
-var raiseEpochsMethod = kv.Method[lostRoutes, kv.Empty]{Name: "node.raise_epochs"}
+var raiseEpochsMethod = kv.NewCommand[lostRoutes, kv.Empty](
+	"node.raise_epochs", kv.ForNodes, kv.AuditName, kv.FenceByField("MaxEpoch"), kv.MetadataMemory)
 
 // addRange adds the route of a lost range that starts inside or after Span, and returns the change that stores the result.
 func (l *lostRoutes) addRange(state *rangestate.State) checkpoint.Change {

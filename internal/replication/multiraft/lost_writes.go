@@ -20,7 +20,8 @@ type rangeTermStarts struct {
 	TermStarts []consensus.Position `cbor:"2,keyasint"`
 }
 
-var listTermStartsMethod = kv.Method[kv.Empty, rangeTermStarts]{Name: "range.list_term_starts", IsReadOnly: true}
+var listTermStartsMethod = kv.NewQuery[kv.Empty, rangeTermStarts](
+	"range.list_term_starts", kv.ForNodes, kv.MetadataMemory)
 
 func (s *hostedReplica) listTermStarts(nodeapi.RangeTarget, kv.Empty) (rangeTermStarts, error) {
 	answer := rangeTermStarts{RangeID: s.rangeID}

@@ -27,9 +27,11 @@ const (
 
 var (
 	// setFrozenMethod commits Freeze or Unfreeze in the right range.
-	setFrozenMethod = kv.Method[setFrozenRequest, kv.Empty]{Name: "range.set_frozen"}
+	setFrozenMethod = kv.NewCommand[setFrozenRequest, kv.Empty](
+		"range.set_frozen", kv.ForNodes, kv.AuditName, kv.FenceByField("Attempt"), kv.MetadataMemory)
 	// awaitFrozenMethod succeeds once a node can apply the attempt's CommitMerge.
-	awaitFrozenMethod = kv.Method[awaitFrozenRequest, kv.Empty]{Name: "node.await_frozen"}
+	awaitFrozenMethod = kv.NewCommand[awaitFrozenRequest, kv.Empty](
+		"node.await_frozen", kv.ForNodes, kv.AuditName, kv.FenceByField("Attempt"), kv.MetadataMemory)
 )
 
 type setFrozenRequest struct {

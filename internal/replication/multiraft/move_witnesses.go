@@ -12,7 +12,8 @@ import (
 )
 
 // selectNonWitnessesMethod returns the other nodes among the given ones that would accept an old copy of the callee's disk.
-var selectNonWitnessesMethod = kv.Method[[]keyspace.NodeID, []keyspace.NodeID]{Name: "node.select_non_witnesses", IsReadOnly: true}
+var selectNonWitnessesMethod = kv.NewQuery[[]keyspace.NodeID, []keyspace.NodeID](
+	"node.select_non_witnesses", kv.ForNodes, kv.MetadataMemory)
 
 func (m *Manager) selectNonWitnesses(nodeIDs []keyspace.NodeID) ([]keyspace.NodeID, error) {
 	return slices.DeleteFunc(nodeIDs, func(id keyspace.NodeID) bool { return id == m.NodeID || m.peers.IsWitness(id) }), nil

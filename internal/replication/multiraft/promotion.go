@@ -11,7 +11,8 @@ import (
 )
 
 // findLeavingNodeMethod is served by the system range. It returns the first of the given nodes that may keep no replicas, or zero.
-var findLeavingNodeMethod = kv.Method[[]keyspace.NodeID, keyspace.NodeID]{Name: "range.find_leaving_node", IsReadOnly: true}
+var findLeavingNodeMethod = kv.NewQuery[[]keyspace.NodeID, keyspace.NodeID](
+	"range.find_leaving_node", kv.ForNodes, kv.MetadataMemory)
 
 func findLeavingNode(target nodeapi.RangeTarget, nodeIDs []keyspace.NodeID) (keyspace.NodeID, error) {
 	if target.State.System == nil {

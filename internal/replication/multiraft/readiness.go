@@ -30,7 +30,7 @@ type replicaLag struct {
 }
 
 // listLagsMethod returns the ranges that the receiver leads and in which the given node is behind.
-var listLagsMethod = kv.Method[keyspace.NodeID, []replicaLag]{Name: "node.list_lags", IsReadOnly: true}
+var listLagsMethod = kv.NewQuery[keyspace.NodeID, []replicaLag]("node.list_lags", kv.ForNodes, kv.MetadataMemory)
 
 // CheckServing fails unless the node has caught up, can vote, reaches half of its peers or the majorities of most of its ranges, and is not shutting down.
 func (m *Manager) CheckServing() error {

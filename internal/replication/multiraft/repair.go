@@ -19,7 +19,8 @@ import (
 const repairTimeout = 30 * time.Second
 
 // repairReplicaMethod makes a leader send a snapshot to a member whose tables are corrupt.
-var repairReplicaMethod = kv.Method[repairRequest, kv.Empty]{Name: "range.repair_replica"}
+var repairReplicaMethod = kv.NewCommand[repairRequest, kv.Empty](
+	"range.repair_replica", kv.ForNodes, kv.AuditName, kv.FenceByField("ReplicaID"), kv.MetadataMemory)
 
 type repairRequest struct {
 	RangeID   keyspace.RangeID   `cbor:"1,keyasint"`

@@ -40,9 +40,12 @@ const (
 
 var (
 	// installSnapshotMethod offers a snapshot. The receiver reads the tables that it has room for, and answers once it has installed them.
-	installSnapshotMethod = kv.Method[raftSnapshotOffer, snapshotResult]{Name: "node.install_snapshot"}
+	installSnapshotMethod = kv.NewCommand[raftSnapshotOffer, snapshotResult](
+		"node.install_snapshot", kv.ForNodes, kv.AuditName, kv.FenceByField("Applied"), kv.MetadataMemory)
 	// readSnapshotMethod returns a chunk of the concatenated tables of an offer.
-	readSnapshotMethod = kv.Method[snapshotChunkRequest, []byte]{Name: "node.read_snapshot"}
+	readSnapshotMethod = kv.NewCommand[snapshotChunkRequest, []byte](
+		"node.read_snapshot", kv.ForNodes, kv.AuditName, kv.FenceByField("ID"),
+		kv.OwnMemoryLimit("readChunk bounds a response, and a node serves only the snapshots that it has offered"))
 )
 
 type snapshotID uint64

@@ -26,7 +26,8 @@ const (
 )
 
 // flushRangeMethod checkpoints a node's replica of a range.
-var flushRangeMethod = kv.Method[keyspace.RangeID, kv.Empty]{Name: "node.flush_range"}
+var flushRangeMethod = kv.NewCommand[keyspace.RangeID, kv.Empty](
+	"node.flush_range", kv.ForNodes, kv.AuditName, kv.NoFence("a flush changes no value"), kv.MetadataMemory)
 
 // rangeIDPool holds the IDs from next up to end. Those left at a restart are never used.
 type rangeIDPool struct {

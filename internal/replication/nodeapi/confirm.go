@@ -4,7 +4,8 @@ import "github.com/curlew-grid/tierkv/internal/base/kv"
 
 // ConfirmDisk is a node method by which an operator states that the node's disk was not rolled back (I13).
 // It needs no quorum.
-var ConfirmDisk = kv.Method[ConfirmDiskRequest, kv.Empty]{Name: "node.confirm_disk"}
+var ConfirmDisk = kv.NewCommand[ConfirmDiskRequest, kv.Empty](
+	"node.confirm_disk", kv.ForClusterAdmin, kv.AuditName, kv.FenceByField("ProcessID"), kv.MetadataMemory)
 
 // ConfirmDiskRequest is the request of ConfirmDisk.
 type ConfirmDiskRequest struct {

@@ -7,7 +7,7 @@ import (
 )
 
 // IdentifyProcess tells a node which process answers at an address. The request is the caller's own address.
-var IdentifyProcess = kv.Method[string, ProcessIdentity]{Name: "node.identify_process", IsReadOnly: true}
+var IdentifyProcess = kv.NewQuery[string, ProcessIdentity]("node.identify_process", kv.ForNodes, kv.MetadataMemory)
 
 // ProcessIdentity is the response of IdentifyProcess.
 type ProcessIdentity struct {

@@ -15,28 +15,39 @@ import (
 // or merge with obsolete versions is kv.StatusConditionFailed, and its caller reads them again.
 var (
 	// DescribeRange returns the route of the range that owns the key, linearizably.
-	DescribeRange = kv.Method[kv.Empty, kv.Route]{Name: "range.describe", IsReadOnly: true}
+	DescribeRange = kv.NewQuery[kv.Empty, kv.Route]("range.describe", kv.ForKeyAdmin, kv.MetadataMemory)
 	// SplitRange makes the routing key a boundary.
-	SplitRange = kv.Method[SplitRequest, kv.Empty]{Name: "range.split"}
+	SplitRange = kv.NewCommand[SplitRequest, kv.Empty](
+		"range.split", kv.ForKeyAdmin, kv.AuditArguments(kv.FormatFields[SplitRequest]), kv.FenceByField("Epoch"),
+		kv.MetadataMemory)
 	// MergeRange makes the range that owns the routing key absorb its right neighbour.
-	MergeRange = kv.Method[MergeRequest, kv.Empty]{Name: "range.merge"}
+	MergeRange = kv.NewCommand[MergeRequest, kv.Empty](
+		"range.merge", kv.ForClusterAdmin, kv.AuditName, kv.FenceByField("RightEpoch"), kv.MetadataMemory)
 	// ChangeReplicas moves the range to a set of nodes through learners, snapshots and a joint configuration.
 	// It blocks while snapshots are sent; a repeated call resumes. A leader that is not in the set hands over, and the router's retry continues there.
 	// A change that its caller abandons is finished or rolled back by the leader.
-	ChangeReplicas = kv.Method[ChangeReplicasRequest, kv.Route]{Name: "range.change_replicas"}
+	ChangeReplicas = kv.NewCommand[ChangeReplicasRequest, kv.Route](
+		"range.change_replicas", kv.ForClusterAdmin, kv.AuditArguments(kv.FormatFields[ChangeReplicasRequest]),
+		kv.FenceByField("VoterIDs"), kv.MetadataMemory)
 	// TransferLeadership makes a voter the leader. It fails if that voter is suspected or far behind.
-	TransferLeadership = kv.Method[TransferRequest, kv.Empty]{Name: "range.transfer_leadership"}
+	TransferLeadership = kv.NewCommand[TransferRequest, kv.Empty](
+		"range.transfer_leadership", kv.ForClusterAdmin, kv.AuditName,
+		kv.NoFence("leadership is no setting, and can move at any time"), kv.MetadataMemory)
 )
 
 // Node methods. A node that has not joined a cluster serves only Initialize, IdentifyProcess and GetNodeStatus.
 var (
 	// Initialize creates a cluster on a node that has none. Package bootstrap has the conditions.
-	Initialize = kv.Method[InitializeRequest, InitializeResponse]{Name: "node.initialize"}
+	Initialize = kv.NewCommand[InitializeRequest, InitializeResponse](
+		"node.initialize", kv.ForClusterAdmin, kv.AuditName,
+		kv.NoFence("each attempt needs evidence that no node has a cluster (I13)"), kv.MetadataMemory)
 	// GetNodeStatus needs no quorum.
-	GetNodeStatus = kv.Method[kv.Empty, NodeStatus]{Name: "node.get_status", IsReadOnly: true}
+	GetNodeStatus = kv.NewQuery[kv.Empty, NodeStatus]("node.get_status", kv.ForClusterAdmin, kv.MetadataMemory)
 	// EvictSpan drops this node's uploaded hot tables and cached blocks of the ranges that overlap the span.
 	// It first waits until the replicas have applied the given indexes.
-	EvictSpan = kv.Method[EvictRequest, kv.Empty]{Name: "node.evict_span"}
+	EvictSpan = kv.NewCommand[EvictRequest, kv.Empty](
+		"node.evict_span", kv.ForSpanAdmin, kv.AuditName,
+		kv.NoFence("an eviction changes no value, and passes the eviction guard"), kv.MetadataMemory)
 )
 
 // SplitRequest is the request of SplitRange.

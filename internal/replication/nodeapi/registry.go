@@ -5,6 +5,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/bytepool"
 	"github.com/curlew-grid/tierkv/internal/base/codec"
+	"github.com/curlew-grid/tierkv/internal/base/invariant"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
@@ -66,10 +67,18 @@ func RegisterCallerMethod[Request, Response any](r *Registry, method kv.Method[R
 }
 
 func newHandler[Request, Response any](method kv.Method[Request, Response], handle func(RangeTarget, Request) (Response, error)) MethodHandler {
+	if !method.IsDeclared() {
+		invariant.Fail("I17", "a node serves only the results of kv.NewQuery and kv.NewCommand, not %#v", method)
+	}
 	return func(target RangeTarget, data []byte) ([]byte, error) {
 		var request Request
 		if err := codec.Unmarshal(data, &request); err != nil {
 			return nil, kv.NewError(kv.StatusInvalid, "%v", err)
+		}
+		if method.Fence.HasTicket() {
+			if err := any(request).(kv.TicketedRequest).CheckTicket(); err != nil {
+				return nil, err
+			}
 		}
 		response, err := handle(target, request)
 		if err == nil && method.IsReadOnly {

@@ -10,10 +10,13 @@ import (
 var (
 	// RebuildFromRemovedCopy is the range method that repairs the range's part of a reference if its table is still
 	// damaged. The leader tries the members, and then the tables that a removed replica has left.
-	RebuildFromRemovedCopy = kv.Method[RemovedCopyRequest, RemovedCopyResponse]{Name: "tiering.rebuild_from_removed_copy"}
+	RebuildFromRemovedCopy = kv.NewCommand[RemovedCopyRequest, RemovedCopyResponse](
+		"tiering.rebuild_from_removed_copy", kv.ForNodes, kv.AuditName,
+		kv.NoFence("it replaces only a table that is still referenced and damaged, by equal content"),
+		kv.MetadataMemory)
 	// HasUncheckedCopies is the node method that reports whether a node that no range uses may still hold the last hot
 	// copies of a damaged object.
-	HasUncheckedCopies = kv.Method[kv.Empty, bool]{Name: "node.has_unchecked_copies", IsReadOnly: true}
+	HasUncheckedCopies = kv.NewQuery[kv.Empty, bool]("node.has_unchecked_copies", kv.ForNodes, kv.MetadataMemory)
 )
 
 // RemovedCopyRequest is the request of RebuildFromRemovedCopy.

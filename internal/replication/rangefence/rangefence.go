@@ -14,7 +14,9 @@ import (
 
 const walkConcurrency = 256
 
-var fenceRange = kv.Method[kv.Empty, fenceResponse]{Name: "range.fence"}
+var fenceRange = kv.NewCommand[kv.Empty, fenceResponse](
+	"range.fence", kv.ForClusterAdmin, kv.AuditName, kv.NoFence("it only refuses commands that were built before it"),
+	kv.MetadataMemory)
 
 type fenceResponse struct {
 	Span keyspace.Span `cbor:"1,keyasint"`

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/base/version"
 )
 
 const (
@@ -18,6 +20,8 @@ type BucketIdentity struct {
 	Endpoints []string `cbor:"1,keyasint,omitempty"`
 	// IsRolledBack is set from when the bucket has shown an earlier ownership token until an operator accepts a bucket.
 	IsRolledBack bool `cbor:"2,keyasint,omitempty"`
+	// AcceptCount counts the times that an operator has accepted a bucket.
+	AcceptCount uint64 `cbor:"210,keyasint,omitempty" since:"6"`
 }
 
 // PermitsEndpoint is true for every endpoint until the first is recorded.
@@ -34,16 +38,23 @@ type ChangeBucket struct {
 	IsAccepted bool `cbor:"3,keyasint,omitempty"`
 	// IsRolledBack only sets that field of BucketIdentity.
 	IsRolledBack bool `cbor:"4,keyasint,omitempty"`
+	// AcceptCount is that of the BucketIdentity that a node has read. Its change has no effect after a later acceptance (I17).
+	AcceptCount uint64 `cbor:"210,keyasint,omitempty" since:"6"`
 }
 
 func (s *State) changeBucket(change *ChangeBucket) error {
 	switch endpoints := s.Bucket.Endpoints; {
+	case !change.IsAccepted && change.AcceptCount != s.Bucket.AcceptCount:
+		return nil
 	case change.IsRolledBack:
 		s.Bucket.IsRolledBack = true
 	case change.Endpoint == "" || len(change.Endpoint) > maxEndpointSize:
 		return fmt.Errorf("the endpoint has %d bytes, expected 1 to %d", len(change.Endpoint), maxEndpointSize)
 	case change.IsAccepted:
-		s.Bucket = BucketIdentity{Endpoints: []string{change.Endpoint}}
+		s.Bucket = BucketIdentity{Endpoints: []string{change.Endpoint}, AcceptCount: s.Bucket.AcceptCount}
+		if s.GetClusterVersion() >= version.Cluster6 {
+			s.Bucket.AcceptCount++
+		}
 	case slices.Contains(endpoints, change.Endpoint):
 		return nil
 	case !s.Bucket.PermitsEndpoint(change.WitnessEndpoint):

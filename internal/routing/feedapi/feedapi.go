@@ -3,7 +3,9 @@ package feedapi
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/bytepool"
@@ -24,25 +26,32 @@ const DefaultStallTimeout = 30 * time.Second
 // Range methods that are routed by keyspace.SystemKey.
 var (
 	// ListMethod is linearizable.
-	ListMethod = kv.Method[kv.Empty, Catalog]{Name: "feed.list", IsReadOnly: true}
+	ListMethod = kv.NewQuery[kv.Empty, Catalog]("feed.list", kv.ForClusterAdmin, kv.MetadataMemory)
 	// GetMethod takes a name, and is linearizable.
-	GetMethod = kv.Method[string, Lookup]{Name: "feed.get", IsReadOnly: true}
+	GetMethod = kv.NewQuery[string, Lookup]("feed.get", kv.ForUsers, kv.MetadataMemory)
 	// CreateMethod returns once all ranges record the feed. After kv.StatusConditionFailed its caller repeats the lookup.
-	CreateMethod = kv.Method[CreateRequest, feedmeta.Descriptor]{Name: "feed.create"}
+	CreateMethod = kv.NewCommand[CreateRequest, feedmeta.Descriptor](
+		"feed.create", kv.ForClusterAdmin, kv.AuditArguments(describeCreation), kv.FenceByField("Feed.SystemVersion"),
+		kv.MetadataMemory)
 	// DeleteMethod also succeeds if the feed does not exist.
-	DeleteMethod = kv.Method[Reference, kv.Empty]{Name: "feed.delete"}
+	DeleteMethod = kv.NewCommand[Reference, kv.Empty](
+		"feed.delete", kv.ForClusterAdmin, kv.AuditArguments(describeReference), kv.FenceByField("ID"),
+		kv.MetadataMemory)
 	// ReportMethod updates a consumer's entry in the Catalog.
-	ReportMethod = kv.Method[Report, kv.Empty]{Name: "feed.report_lag", IsReadOnly: true}
+	ReportMethod = kv.NewCommand[Report, kv.Empty](
+		"feed.report_lag", kv.ForSpanReader, kv.NoAudit("it changes only a metric"),
+		kv.NoFence("the next report replaces it"), kv.MetadataMemory, kv.Repeatable)
 )
 
 var (
 	// ReadRangeMethod is a range method, and linearizable. It reads the first element of ReadRequest.Positions, as far
 	// as the range owns it, from both tiers.
-	ReadRangeMethod = kv.Method[ReadRequest, ReadResponse]{Name: kv.ReadFeedRangeMethodName, IsReadOnly: true}
+	ReadRangeMethod = kv.NewQuery[ReadRequest, ReadResponse]("feed.read_range", kv.ForSpanReader, kv.ValueMemory)
 	// ReadNodeMethod reads many ranges that the node leads, without a quorum or the bucket.
-	ReadNodeMethod = kv.Method[ReadRequest, ReadResponse]{Name: kv.ReadFeedNodeMethodName, IsReadOnly: true}
+	ReadNodeMethod = kv.NewQuery[ReadRequest, ReadResponse]("feed.read_node", kv.ForSpanReader, kv.ValueMemory)
 	// LocateSnapshotMethod is a node method. It returns the positions that continue a snapshot.
-	LocateSnapshotMethod = kv.Method[LocateRequest, feedmeta.Positions]{Name: "feed.locate_snapshot", IsReadOnly: true}
+	LocateSnapshotMethod = kv.NewQuery[LocateRequest, feedmeta.Positions](
+		"feed.locate_snapshot", kv.ForSpanReader, kv.MetadataMemory)
 )
 
 // Catalog describes the feeds.
@@ -158,3 +167,9 @@ type RangeResult struct {
 	// LastSequence, with the epoch of the read's first position.
 	Positions feedmeta.Positions
 }
+
+func describeCreation(request CreateRequest) string {
+	return fmt.Sprintf("%q of prefix %q", request.Feed.Name, request.Prefix)
+}
+
+func describeReference(reference Reference) string { return strconv.Quote(reference.Name) }

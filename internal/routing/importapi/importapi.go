@@ -2,6 +2,8 @@
 package importapi
 
 import (
+	"fmt"
+
 	"github.com/curlew-grid/tierkv/internal/base/importmeta"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
@@ -9,18 +11,25 @@ import (
 
 // The range methods. Each acts on the part of its span or prefix that the range owns.
 var (
-	DescribeRange = kv.Method[SpanRequest, RangeStatus]{Name: "import.describe_range", IsReadOnly: true}
-	BeginRange    = kv.Method[BeginRequest, RangeStatus]{Name: "import.begin_range"}
-	UploadRange   = kv.Method[SpanRequest, RangeStatus]{Name: "import.upload_range"}
-	LoadRows      = kv.Method[LoadRequest, RangeStatus]{Name: "import.load_rows"}
-	EndRange      = kv.Method[SpanRequest, RangeStatus]{Name: "import.end_range"}
+	DescribeRange = kv.NewQuery[SpanRequest, RangeStatus]("import.describe_range", kv.ForSpanAdmin, kv.MetadataMemory)
+	BeginRange    = kv.NewCommand[BeginRequest, RangeStatus](
+		"import.begin_range", kv.ForSpanAdmin, kv.AuditName, kv.FenceByField("ID"), kv.MetadataMemory)
+	UploadRange = kv.NewCommand[SpanRequest, RangeStatus](
+		"import.upload_range", kv.ForSpanAdmin, kv.AuditName, kv.NoFence("an upload changes no value"),
+		kv.MetadataMemory)
+	LoadRows = kv.NewCommand[LoadRequest, RangeStatus](
+		"import.load_rows", kv.ForSpanAdmin, kv.AuditName, kv.FenceByField("ID"), kv.MetadataMemory)
+	EndRange = kv.NewCommand[SpanRequest, RangeStatus](
+		"import.end_range", kv.ForSpanAdmin, kv.AuditName, kv.FenceByField("ID"), kv.MetadataMemory)
 )
 
 // The methods of the system range. ChangeRecord returns the new sequence, and fails with
 // kv.StatusConditionFailed if its caller must read the records again.
 var (
-	ListRecords  = kv.Method[SpanRequest, RecordList]{Name: "import.list_records", IsReadOnly: true}
-	ChangeRecord = kv.Method[ChangeRequest, importmeta.Sequence]{Name: "import.change_record"}
+	ListRecords  = kv.NewQuery[SpanRequest, RecordList]("import.list_records", kv.ForSpanAdmin, kv.MetadataMemory)
+	ChangeRecord = kv.NewCommand[ChangeRequest, importmeta.Sequence](
+		"import.change_record", kv.ForSpanAdmin, kv.AuditArguments(describeChange),
+		kv.FenceByField("Change.ReadSequence"), kv.MetadataMemory)
 )
 
 // RecordList holds the records that overlap a span.
@@ -88,4 +97,8 @@ type Hold struct {
 	Span   keyspace.Span `cbor:"3,keyasint"`
 	// InputID names the input whose rows in Span are loaded, if any.
 	InputID uint64 `cbor:"4,keyasint,omitempty"`
+}
+
+func describeChange(request ChangeRequest) string {
+	return fmt.Sprintf("prefix %.80q is %s", request.Change.Record.Prefix, request.Change.Record.Phase)
 }

@@ -14,8 +14,9 @@ import (
 )
 
 var (
-	readMethod  = kv.Method[kv.Empty, keyspace.NodeID]{Name: "test.read", IsReadOnly: true}
-	writeMethod = kv.Method[kv.Empty, keyspace.NodeID]{Name: "test.write"}
+	readMethod  = kv.NewQuery[kv.Empty, keyspace.NodeID]("test.read", kv.ForNodes, kv.MetadataMemory)
+	writeMethod = kv.NewCommand[kv.Empty, keyspace.NodeID]("test.write", kv.ForNodes, kv.AuditName,
+		kv.NoFence("it only counts attempts"), kv.MetadataMemory)
 )
 
 // fixture is a router and a model of the nodes "n1" to "n3", in virtual time. It is the router's Dialer.

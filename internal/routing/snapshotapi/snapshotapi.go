@@ -2,6 +2,8 @@
 package snapshotapi
 
 import (
+	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keygroup"
@@ -13,23 +15,29 @@ import (
 // Range methods that are routed by keyspace.SystemKey.
 var (
 	// ListMethod is linearizable.
-	ListMethod = kv.Method[kv.Empty, Catalog]{Name: "snapshot.list", IsReadOnly: true}
+	ListMethod = kv.NewQuery[kv.Empty, Catalog]("snapshot.list", kv.ForClusterAdmin, kv.MetadataMemory)
 	// GetMethod takes a name, and is linearizable. It fails with kv.StatusInvalid if no snapshot has the name.
-	GetMethod = kv.Method[string, Handle]{Name: "snapshot.get", IsReadOnly: true}
+	GetMethod = kv.NewQuery[string, Handle]("snapshot.get", kv.ForUsers, kv.MetadataMemory)
 	// CreateMethod makes one attempt. After kv.StatusConditionFailed that has no effect, and another may succeed.
-	CreateMethod = kv.Method[CreateRequest, snapshotmeta.Descriptor]{Name: "snapshot.create"}
+	CreateMethod = kv.NewCommand[CreateRequest, snapshotmeta.Descriptor](
+		"snapshot.create", kv.ForClusterAdmin, kv.AuditArguments(describeCreation), kv.FenceByField("SystemVersion"),
+		kv.MetadataMemory)
 	// DeleteMethod also succeeds if the snapshot does not exist.
-	DeleteMethod = kv.Method[Reference, kv.Empty]{Name: "snapshot.delete"}
+	DeleteMethod = kv.NewCommand[Reference, kv.Empty](
+		"snapshot.delete", kv.ForClusterAdmin, kv.AuditArguments(describeReference), kv.FenceByField("ID"),
+		kv.MetadataMemory)
 )
 
 // Node methods. They fail with kv.StatusInvalid if the snapshot has been deleted.
 var (
 	// ReadMethod is a get, or one page of a scan.
-	ReadMethod = kv.Method[ReadRequest, ReadResponse]{Name: kv.ReadSnapshotMethodName, IsReadOnly: true}
+	ReadMethod = kv.NewQuery[ReadRequest, ReadResponse]("snapshot.read", kv.ForSpanReader, kv.ValueMemory)
 	// ListPartitionsMethod divides a span of a snapshot for parallel reads.
-	ListPartitionsMethod = kv.Method[PartitionsRequest, PartitionsResponse]{Name: "snapshot.list_partitions", IsReadOnly: true}
+	ListPartitionsMethod = kv.NewQuery[PartitionsRequest, PartitionsResponse](
+		"snapshot.list_partitions", kv.ForSpanReader, kv.MetadataMemory)
 	// CheckMethod reads all tables of one range of a snapshot from the bucket.
-	CheckMethod = kv.Method[RangeRequest, CheckReport]{Name: "snapshot.check_range", IsReadOnly: true}
+	CheckMethod = kv.NewQuery[RangeRequest, CheckReport](
+		"snapshot.check_range", kv.ForClusterAdmin, kv.MetadataMemory)
 )
 
 // Catalog lists the snapshots at one version of the system state.
@@ -143,3 +151,9 @@ type CheckReport struct {
 	// Problems describes the missing and corrupt objects.
 	Problems []string `cbor:"3,keyasint,omitempty" json:"problems"`
 }
+
+func describeCreation(request CreateRequest) string {
+	return fmt.Sprintf("%q of prefix %q for %s", request.Options.Name, request.Options.Prefix, request.Options.TTL)
+}
+
+func describeReference(reference Reference) string { return strconv.Quote(reference.Name) }

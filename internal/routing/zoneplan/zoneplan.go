@@ -12,8 +12,9 @@ import (
 
 // Range methods. Both return the range of the routing key.
 var (
-	DescribeMethod = kv.Method[Request, Range]{Name: "zone.describe_range", IsReadOnly: true}
-	SetMethod      = kv.Method[Request, Range]{Name: "zone.set_leader_zone"}
+	DescribeMethod = kv.NewQuery[Request, Range]("zone.describe_range", kv.ForSpanAdmin, kv.MetadataMemory)
+	SetMethod      = kv.NewCommand[Request, Range](
+		"zone.set_leader_zone", kv.ForSpanAdmin, kv.AuditName, kv.FenceByField("NextVersion"), kv.MetadataMemory)
 )
 
 // Request names the keys for which the caller needs the admin right. They must include the routing key.

@@ -5,6 +5,8 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/codec"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/routing/feedapi"
+	"github.com/curlew-grid/tierkv/internal/routing/snapshotapi"
 	"github.com/curlew-grid/tierkv/internal/server/auth"
 	"github.com/curlew-grid/tierkv/internal/server/auth/authtest"
 )
@@ -57,7 +59,8 @@ func TestRangeMethodCarriesItsUsersAuthorization(t *testing.T) {
 
 func TestValueMethodEndsWithItsUsersRights(t *testing.T) {
 	for method, kind := range map[string]kv.Kind{
-		kv.ReadFeedRangeMethodName: kv.KindRangeMethod, kv.ReadFeedNodeMethodName: kv.KindNodeMethod, kv.ReadSnapshotMethodName: kv.KindNodeMethod,
+		feedapi.ReadRangeMethod.Name: kv.KindRangeMethod, feedapi.ReadNodeMethod.Name: kv.KindNodeMethod,
+		snapshotapi.ReadMethod.Name: kv.KindNodeMethod,
 	} {
 		var users authtest.Users
 		var next waitingHandler

@@ -15,7 +15,7 @@ import (
 
 // Each node decodes the replicas of the whole cluster. Omitting these ranges is no fix by itself; see journal/power-loss-recovery.md.
 func TestKnownIssueEvidenceGrowsWithCluster(t *testing.T) {
-	getEvidence := kv.Method[kv.Empty, votebound.PeerEvidence]{Name: "node.get_evidence", IsReadOnly: true}
+	getEvidence := kv.NewUndeclaredMethod[kv.Empty, votebound.PeerEvidence]("node.get_evidence")
 	nodetest.Run(t, nodetest.Options{NodeCount: 6}, func(c *nodetest.Cluster) {
 		for index := range 12 {
 			c.SplitAt(keyspace.Key(fmt.Sprint("key", index)))

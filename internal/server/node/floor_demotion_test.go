@@ -15,7 +15,7 @@ import (
 )
 
 func TestEvidenceNamesDemotedVoter(t *testing.T) {
-	getEvidence := kv.Method[kv.Empty, votebound.PeerEvidence]{Name: "node.get_evidence", IsReadOnly: true}
+	getEvidence := kv.NewUndeclaredMethod[kv.Empty, votebound.PeerEvidence]("node.get_evidence")
 	nodetest.Run(t, spareNodeOptions, func(c *nodetest.Cluster) {
 		s := newJointScenario(c)
 		descriptor := &s.info.Descriptor

@@ -24,9 +24,12 @@ const (
 
 var (
 	// announceBlocks tells a follower which blocks the sender has hit. It returns when the follower has copied them.
-	announceBlocks = kv.Method[announcement, kv.Empty]{Name: "cold.announce_blocks"}
+	announceBlocks = kv.NewCommand[announcement, kv.Empty](
+		"cold.announce_blocks", kv.ForNodes, kv.AuditName, kv.NoFence("it only fills a cache"), kv.MetadataMemory)
 	// copyCached returns a value per key, which is empty if the node has not cached it. It never reads the bucket.
-	copyCached = kv.Method[copyRequest, copiedValues]{Name: "cold.copy_cached", IsReadOnly: true}
+	copyCached = kv.NewQuery[copyRequest, copiedValues](
+		"cold.copy_cached", kv.ForNodes,
+		kv.OwnMemoryLimit("the requesting node asks for one bounded batch of cached blocks at a time"))
 )
 
 // cachedExtent is a block or a table's metadata.

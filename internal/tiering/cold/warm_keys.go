@@ -29,7 +29,8 @@ const (
 )
 
 // announceKeys reports whether the follower has evicted any of the keys.
-var announceKeys = kv.Method[[]rangeKeys, bool]{Name: "cold.announce_keys"}
+var announceKeys = kv.NewCommand[[]rangeKeys, bool](
+	"cold.announce_keys", kv.ForNodes, kv.AuditName, kv.NoFence("it only fills a cache"), kv.MetadataMemory)
 
 type rangeKeys struct {
 	RangeID keyspace.RangeID `cbor:"1,keyasint"`

@@ -17,13 +17,21 @@ import (
 
 var (
 	// runCollection takes the grace period, and is routed by keyspace.SystemKey.
-	runCollection = kv.Method[time.Duration, Report]{Name: "gc.run_collection"}
+	runCollection = kv.NewCommand[time.Duration, Report](
+		"gc.run_collection", kv.ForClusterAdmin, kv.AuditName, kv.NoFence("it keeps all that an automatic cycle would"),
+		kv.MetadataMemory)
 	// runFullCollection is runCollection without a grace period, and keeps no earlier recovery point.
-	runFullCollection = kv.Method[fencing.Request[kv.Empty], Report]{Name: "gc.run_full_collection"}
+	runFullCollection = kv.NewCommand[fencing.Request[kv.Empty], Report](
+		"gc.run_full_collection", kv.ForClusterAdmin, kv.AuditName, kv.FenceByTicket, kv.MetadataMemory)
 	// storePoint is routed by keyspace.SystemKey.
-	storePoint   = kv.Method[kv.Empty, kv.Empty]{Name: "gc.store_point"}
-	advanceEpoch = kv.Method[rangestate.AdvanceGCEpoch, advanceResponse]{Name: "gc.advance_epoch"}
-	getManifest  = kv.Method[nodeapi.CallerVersion, RangeManifest]{Name: "gc.get_manifest", IsReadOnly: true}
+	storePoint = kv.NewCommand[kv.Empty, kv.Empty](
+		"gc.store_point", kv.ForClusterAdmin, kv.AuditName, kv.NoFence("it adds a point as an automatic cycle would"),
+		kv.MetadataMemory)
+	advanceEpoch = kv.NewCommand[rangestate.AdvanceGCEpoch, advanceResponse](
+		"gc.advance_epoch", kv.ForNodes, kv.AuditName, kv.FenceByField("Epoch"),
+		kv.OwnMemoryLimit("the bytes are one range's manifest, and a walk has walkConcurrency calls in flight"))
+	getManifest = kv.NewQuery[nodeapi.CallerVersion, RangeManifest](
+		"gc.get_manifest", kv.ForClusterAdmin, kv.MetadataMemory)
 )
 
 type advanceResponse struct {

@@ -140,9 +140,6 @@ func (c *collector) serveRunCollection(target nodeapi.RangeTarget, grace time.Du
 }
 
 func (c *collector) serveRunFullCollection(target nodeapi.RangeTarget, request fencing.Request[kv.Empty]) (Report, error) {
-	if request.Ticket.ID == 0 {
-		return Report{}, fencing.ErrNoTicket
-	}
 	return c.runRequestedCycle(target, 0, &request.Ticket)
 }
 

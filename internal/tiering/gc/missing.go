@@ -26,7 +26,9 @@ const (
 )
 
 // repairObjects makes a range rebuild its references to the objects with the given fingerprints.
-var repairObjects = kv.Method[[]fingerprint, repairResponse]{Name: "gc.repair_objects"}
+var repairObjects = kv.NewCommand[[]fingerprint, repairResponse](
+	"gc.repair_objects", kv.ForNodes, kv.AuditName,
+	kv.NoFence("it replaces only a table that is still referenced and damaged, by equal content"), kv.MetadataMemory)
 
 type repairResponse struct {
 	Span     keyspace.Span       `cbor:"1,keyasint"`

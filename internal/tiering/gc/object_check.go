@@ -24,7 +24,7 @@ const (
 )
 
 // checkObject takes any table of an object, and returns the offsets of the object's damaged tables in ascending order.
-var checkObject = kv.Method[manifest.Table, []int64]{Name: "gc.check_object", IsReadOnly: true}
+var checkObject = kv.NewQuery[manifest.Table, []int64]("gc.check_object", kv.ForNodes, kv.MetadataMemory)
 
 var errBucketFailing = errors.New("the bucket is failing")
 

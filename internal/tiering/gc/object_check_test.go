@@ -15,7 +15,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/storage/manifest"
 )
 
-var checkObject = kv.Method[manifest.Table, []int64]{Name: "gc.check_object"}
+var checkObject = kv.NewUndeclaredMethod[manifest.Table, []int64]("gc.check_object")
 
 func flipObjectBit(c *nodetest.Cluster, stored manifest.Table, offset int64) {
 	stored.Offset = offset - 1

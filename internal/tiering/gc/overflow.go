@@ -18,7 +18,8 @@ import (
 const releasedFilesTimeout = 2 * time.Second
 
 // selectReleasedFiles returns those of a node's overflow files that it will never read again.
-var selectReleasedFiles = kv.Method[[]engine.FileID, []engine.FileID]{Name: "gc.select_released_files", IsReadOnly: true}
+var selectReleasedFiles = kv.NewQuery[[]engine.FileID, []engine.FileID](
+	"gc.select_released_files", kv.ForNodes, kv.MetadataMemory)
 
 func (c *collector) serveSelectReleasedFiles(fileIDs []engine.FileID) ([]engine.FileID, error) {
 	if c.Host.GetNodeLoad().IsUnconfirmed {

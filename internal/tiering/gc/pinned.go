@@ -17,7 +17,8 @@ import (
 // A moved cluster cannot tell whether it is a copy, whose original still references the objects from before the
 // takeover. It keeps them until an operator says that the old directories are no longer needed.
 
-var unpinObjects = kv.Method[fencing.Request[kv.Empty], kv.Empty]{Name: "gc.unpin_objects"}
+var unpinObjects = kv.NewCommand[fencing.Request[kv.Empty], kv.Empty](
+	"gc.unpin_objects", kv.ForClusterAdmin, kv.AuditName, kv.FenceByTicket, kv.MetadataMemory)
 
 // UnpinObjects lets later cycles delete the objects that system.State.PinnedEpoch protects.
 func UnpinObjects(r *router.Router, deadline time.Time) error {

@@ -28,10 +28,12 @@ type Replicas interface {
 }
 
 // listDeletions is the node method that reports the recent range deletions of the replicas in some spans.
-var listDeletions = kv.Method[deletionsRequest, deletionsResponse]{Name: "gc.list_deletions", IsReadOnly: true}
+var listDeletions = kv.NewQuery[deletionsRequest, deletionsResponse](
+	"gc.list_deletions", kv.ForNodes, kv.MetadataMemory)
 
 // readReplicaContent is the node method that returns the cold data of one replica, which may be large.
-var readReplicaContent = kv.Method[replicaReference, recoverypoint.ReplicaContent]{Name: "gc.read_replica_content", IsReadOnly: true}
+var readReplicaContent = kv.NewQuery[replicaReference, recoverypoint.ReplicaContent](
+	"gc.read_replica_content", kv.ForNodes, kv.MetadataMemory)
 
 type deletionsRequest struct {
 	Spans []keyspace.Span `cbor:"1,keyasint"`

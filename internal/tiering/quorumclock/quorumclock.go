@@ -21,7 +21,7 @@ const (
 	readTimeout = 500 * time.Millisecond
 )
 
-var readClock = kv.Method[kv.Empty, Interval]{Name: "node.read_clock", IsReadOnly: true}
+var readClock = kv.NewQuery[kv.Empty, Interval]("node.read_clock", kv.ForNodes, kv.MetadataMemory)
 
 // Interval bounds the true time, in Unix nanoseconds.
 type Interval struct {

@@ -15,7 +15,8 @@ import (
 
 const previewConcurrency = 64
 
-var previewMethod = kv.Method[previewRequest, previewResponse]{Name: "retention.preview_range", IsReadOnly: true}
+var previewMethod = kv.NewQuery[previewRequest, previewResponse](
+	"retention.preview_range", kv.ForClusterAdmin, kv.MetadataMemory)
 
 // Preview estimates, from the manifests, what rules would remove now.
 type Preview struct {

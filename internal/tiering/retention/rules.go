@@ -18,8 +18,11 @@ import (
 )
 
 var (
-	getRules    = kv.Method[kv.Empty, system.Retention]{Name: "retention.get_rules", IsReadOnly: true}
-	changeRules = kv.Method[fencing.Request[system.ChangeRetention], kv.Empty]{Name: "retention.change_rules"}
+	getRules = kv.NewQuery[kv.Empty, system.Retention](
+		"retention.get_rules", kv.ForClusterAdmin, kv.MetadataMemory)
+	changeRules = kv.NewCommand[fencing.Request[system.ChangeRetention], kv.Empty](
+		"retention.change_rules", kv.ForClusterAdmin, fencing.AuditChange(describeChange), kv.FenceByTicket,
+		kv.MetadataMemory)
 )
 
 // GetRules reads the rules linearizably.
@@ -102,4 +105,16 @@ func registerMethods(s *nodeapi.Services) {
 		return previewRange(target, request, s.Scheduler.Now()), nil
 	}
 	nodeapi.RegisterRangeMethod(s.Methods, previewMethod, servePreview)
+}
+
+func describeChange(c system.ChangeRetention) string {
+	switch {
+	case c.EndsPause:
+		return "resume the rules"
+	case len(c.Adopted) > 0:
+		return fmt.Sprintf("adopt %d rules", len(c.Adopted))
+	case c.Change.Duration == 0:
+		return fmt.Sprintf("delete the rule of %q", c.Change.Prefix)
+	}
+	return fmt.Sprintf("set %q to %s", c.Change.Prefix, c.Change.Duration)
 }
