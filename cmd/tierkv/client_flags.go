@@ -14,6 +14,7 @@ import (
 	"unicode"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/operations/recovery"
@@ -57,12 +58,17 @@ type invocation struct {
 // addClientFlags adds --endpoints, --timeout, --json and the credentials to command.
 func addClientFlags(command *cobra.Command, defaultTimeout time.Duration) *clientFlags {
 	flags := &clientFlags{}
-	command.Flags().StringArrayVar(&flags.endpoints, "endpoints", nil,
-		fmt.Sprintf("comma-separated `addresses` of nodes (default $%s, or %s)", endpointsVariable, defaultAddress))
+	flags.addConnectionFlags(command.Flags())
 	command.Flags().DurationVar(&flags.timeout, "timeout", defaultTimeout, "time limit of the command; 0 means none")
 	command.Flags().BoolVar(&flags.isJSON, "json", false, "print JSON")
-	flags.credentials.addFlags(command.Flags())
 	return flags
+}
+
+// addConnectionFlags adds the flags that newRouter uses.
+func (f *clientFlags) addConnectionFlags(flags *pflag.FlagSet) {
+	flags.StringArrayVar(&f.endpoints, "endpoints", nil,
+		fmt.Sprintf("comma-separated `addresses` of nodes (default $%s, or %s)", endpointsVariable, defaultAddress))
+	f.credentials.addFlags(flags)
 }
 
 // getEndpoints returns the addresses from the flag, the environment or the default.
@@ -79,26 +85,35 @@ func splitAddresses(list string) []string {
 	return strings.FieldsFunc(list, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
 }
 
+// newRouter does not wait for a node. Its errors are usage errors.
+func (f *clientFlags) newRouter() (*router.Router, rpc.Credentials, error) {
+	// The default would send a script's `--endpoints "$UNSET"` to another cluster.
+	if slices.Contains(f.endpoints, "") {
+		return nil, rpc.Credentials{}, newUsageError("--endpoints is empty, expected at least one HOST:PORT")
+	}
+	credentials, err := f.credentials.getCredentials()
+	if err != nil {
+		return nil, credentials, err
+	}
+	dialer, err := rpc.NewDialer(credentials)
+	if err != nil {
+		return nil, credentials, newUsageError("--tls-ca, --tls-cert, --tls-key and the token: %w", err)
+	}
+	clusterRouter, err := dialer.NewRouter(f.getEndpoints())
+	if err != nil {
+		return nil, credentials, newUsageError("--endpoints: %w", err)
+	}
+	return clusterRouter, credentials, nil
+}
+
 // runWithRouter waits until an endpoint answers and then calls run. SIGINT and SIGTERM close the router, which ends its calls.
 func (f *clientFlags) runWithRouter(command *cobra.Command, run func(invocation) error) error {
 	if f.timeout < 0 {
 		return newUsageError("--timeout is %s, expected 0 or more", f.timeout)
 	}
-	// The default would send a script's `--endpoints "$UNSET"` to another cluster.
-	if slices.Contains(f.endpoints, "") {
-		return newUsageError("--endpoints is empty, expected at least one HOST:PORT")
-	}
-	credentials, err := f.credentials.getCredentials()
+	clusterRouter, credentials, err := f.newRouter()
 	if err != nil {
 		return err
-	}
-	dialer, err := rpc.NewDialer(credentials)
-	if err != nil {
-		return newUsageError("--tls-ca, --tls-cert, --tls-key and the token: %w", err)
-	}
-	clusterRouter, err := dialer.NewRouter(f.getEndpoints())
-	if err != nil {
-		return newUsageError("--endpoints: %w", err)
 	}
 	defer clusterRouter.Close()
 	var mayHaveEffect atomic.Bool

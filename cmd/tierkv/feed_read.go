@@ -27,11 +27,6 @@ const (
 	maxCursorFileSize = 256 << 20
 )
 
-var changeKindNames = map[feedmeta.Kind]string{
-	feedmeta.KindPut: "put", feedmeta.KindDelete: "delete",
-	feedmeta.KindSpanDeleted: "deleted", feedmeta.KindSpanExpired: "expired", feedmeta.KindSpanReplaced: "replaced",
-}
-
 // changeJSON is a line of `batch write`, or a span change.
 type changeJSON struct {
 	Key      *string `json:"key,omitempty"`
@@ -187,7 +182,7 @@ func (r *feedRead) printChange(output *bytes.Buffer, change feedmeta.Change, isJ
 	switch {
 	case !isJSON:
 		line = append(strconv.AppendUint(line, uint64(change.Sequence), 10), '\t')
-		if line = r.encoding.appendBytes(append(append(line, changeKindNames[change.Kind]...), '\t'), change.Key); change.Kind != feedmeta.KindDelete {
+		if line = r.encoding.appendBytes(append(append(line, change.Kind.GetName()...), '\t'), change.Key); change.Kind != feedmeta.KindDelete {
 			line = r.encoding.appendBytes(append(line, '\t'), change.Value)
 		}
 	case change.Kind == feedmeta.KindPut && isPrintableASCII(change.Key) && isPrintableASCII(change.Value):
@@ -204,7 +199,7 @@ func (r *feedRead) printChange(output *bytes.Buffer, change feedmeta.Change, isJ
 func newChangeJSON(change feedmeta.Change) changeJSON {
 	encoded := changeJSON{Sequence: uint64(change.Sequence), IsDelete: change.Kind == feedmeta.KindDelete}
 	if change.Kind.IsSpanChange() {
-		encoded.Span = changeKindNames[change.Kind]
+		encoded.Span = change.Kind.GetName()
 		encoded.Start, encoded.StartHex = encodeJSONBytes(change.Key)
 		encoded.End, encoded.EndHex = encodeJSONBytes(change.Value)
 	} else if encoded.Key, encoded.KeyHex = encodeJSONBytes(change.Key); !encoded.IsDelete {

@@ -56,6 +56,7 @@ Exit codes: 0 success, 1 key not found or a check failed, 2 invalid usage or inp
 		newVerifyCommand(),
 		newSnapshotCommand(), newExportCommand(),
 		newFeedCommand(),
+		newKafkaCommand(),
 		newBackupCommand(),
 		newImportCommand(),
 		newRestoreCommand(),

@@ -43,6 +43,14 @@ const (
 // IsSpanChange reports whether the kind concerns a span of keys.
 func (k Kind) IsSpanChange() bool { return k >= KindSpanDeleted }
 
+var kindNames = map[Kind]string{
+	KindPut: "put", KindDelete: "delete",
+	KindSpanDeleted: "deleted", KindSpanExpired: "expired", KindSpanReplaced: "replaced",
+}
+
+// GetName returns the name under which consumers see the kind.
+func (k Kind) GetName() string { return kindNames[k] }
+
 // Change is one effect of a log entry.
 type Change struct {
 	Kind     Kind

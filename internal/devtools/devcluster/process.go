@@ -117,7 +117,7 @@ func (p *Process) waitForExit(command *exec.Cmd, run *processRun) {
 	p.current = nil
 	isExitExpected := run.isExitExpected
 	p.mutex.Unlock()
-	if !isExitExpected {
+	if !isExitExpected && p.onExit != nil {
 		p.onExit(p.describeExit(command.ProcessState))
 	}
 	close(run.exited)

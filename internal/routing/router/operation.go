@@ -24,6 +24,8 @@ type Operation struct {
 	FollowsDiskLimit bool
 	// IsDeferrable lets the first attempt wait up to maxDeferralPeriod for others, or until SendDeferred. The router clears it.
 	IsDeferrable bool
+	// IsDeadlineEnforced makes leaders refuse a write after Deadline, as they do for every write of a node's router.
+	IsDeadlineEnforced bool
 	// Completer is told exactly once that Response is set.
 	Completer Completer
 	// Response has one of these statuses: OK, NotFound, ConditionFailed, Invalid, Failed, DiskLimit, Unauthenticated, Denied, Retry (unavailable) or Unknown.

@@ -143,7 +143,8 @@ func (c *connection) encodeFrame(now time.Time, sendable *sendQueues) *frameBuff
 				prefetch.LoadSlice(operation.Request.Value)
 			}
 			for _, operation := range chunk {
-				if c.beginAttempt(operation, stamp); c.sendsDeadlines && !operation.Deadline.IsZero() {
+				c.beginAttempt(operation, stamp)
+				if (c.sendsDeadlines || operation.IsDeadlineEnforced) && !operation.Deadline.IsZero() {
 					// stamp is behind the node's clock by the delay of its last frame, so this is never late.
 					operation.Request.Deadline = stamp + kv.DeduplicationTime(operation.Deadline.Sub(now).Milliseconds())
 				} else {
