@@ -30,13 +30,26 @@ type importer struct {
 
 func startImporter(s *service, uploads *uploader) {
 	i := &importer{service: s, uploads: uploads, slots: sched.NewSemaphore(s.Scheduler, importConcurrency)}
-	nodeapi.RegisterRangeMethod(s.Methods, importapi.DescribeRange, i.serveDescribeRange)
-	nodeapi.RegisterRangeMethod(s.Methods, importapi.BeginRange, i.serveBeginRange)
-	nodeapi.RegisterRangeMethod(s.Methods, importapi.UploadRange, i.serveUploadRange)
-	nodeapi.RegisterRangeMethod(s.Methods, importapi.LoadRows, i.serveLoadRows)
-	nodeapi.RegisterRangeMethod(s.Methods, importapi.EndRange, i.serveEndRange)
+	registerSpanMethod(s, importapi.DescribeRange, i.serveDescribeRange)
+	registerSpanMethod(s, importapi.BeginRange, i.serveBeginRange)
+	registerSpanMethod(s, importapi.UploadRange, i.serveUploadRange)
+	registerSpanMethod(s, importapi.LoadRows, i.serveLoadRows)
+	registerSpanMethod(s, importapi.EndRange, i.serveEndRange)
 	nodeapi.RegisterRangeMethod(s.Methods, importapi.ListRecords, serveListRecords)
 	nodeapi.RegisterRangeMethod(s.Methods, importapi.ChangeRecord, i.serveChangeRecord)
+}
+
+// registerSpanMethod refuses a call that was routed outside its span, on which alone the caller's rights were checked.
+func registerSpanMethod[Request interface{ GetSpan() keyspace.Span }](
+	s *service, method kv.Method[Request, importapi.RangeStatus],
+	serve func(nodeapi.RangeTarget, Request) (importapi.RangeStatus, error),
+) {
+	nodeapi.RegisterRangeMethod(s.Methods, method, func(target nodeapi.RangeTarget, request Request) (importapi.RangeStatus, error) {
+		if span := request.GetSpan(); !span.Overlaps(target.State.Descriptor.Span) {
+			return importapi.RangeStatus{}, kv.NewError(kv.StatusInvalid, "key %.80q is outside span %.200s", target.Key, span)
+		}
+		return serve(target, request)
+	})
 }
 
 func (i *importer) describeRange(state *rangestate.State, span keyspace.Span) importapi.RangeStatus {

@@ -52,6 +52,9 @@ type SpanRequest struct {
 	ID   uint64        `cbor:"2,keyasint,omitempty"`
 }
 
+// GetSpan returns the span on which the caller's rights are checked.
+func (r SpanRequest) GetSpan() keyspace.Span { return r.Span }
+
 // BeginRequest holds the keys under Prefix, whose span must be Span.
 type BeginRequest struct {
 	Span              keyspace.Span `cbor:"1,keyasint"`
@@ -62,6 +65,9 @@ type BeginRequest struct {
 	HasRecord bool `cbor:"5,keyasint,omitempty"`
 }
 
+// GetSpan returns the span on which the caller's rights are checked.
+func (r BeginRequest) GetSpan() keyspace.Span { return r.Span }
+
 // LoadRequest carries all rows of one input inside Span. Its blocks may hold further rows, which are ignored.
 type LoadRequest struct {
 	Span    keyspace.Span `cbor:"1,keyasint"`
@@ -71,6 +77,9 @@ type LoadRequest struct {
 	WriteTime int64    `cbor:"4,keyasint,omitempty"`
 	Blocks    [][]byte `cbor:"5,keyasint"`
 }
+
+// GetSpan returns the span on which the caller's rights are checked.
+func (r LoadRequest) GetSpan() keyspace.Span { return r.Span }
 
 // RangeStatus describes a range after a call.
 type RangeStatus struct {
