@@ -23,6 +23,7 @@ const (
 var streamFaults = []action[*cluster]{
 	{"stale frames", (*cluster).replayStaleFrames},
 	{"power loss before the leader's sync", (*cluster).cutPowerBeforeLeaderSync},
+	{"read without confirmations", (*cluster).readWithoutConfirmations},
 }
 
 type staleFrame struct {
@@ -152,4 +153,26 @@ func (c *cluster) cutPowerBeforeLeaderSync() {
 	startLeader()
 	c.process.GoAfter(restartDelay, leader.confirmIntactDisk)
 	c.waitDuringFaultFor(2*triggerTimeout, "power loss before the leader's sync", "machine", leader.address, "key", key)
+}
+
+// readWithoutConfirmations loses every response to the heartbeats of user ranges, so no get may succeed (I9).
+// The preceding puts open the leader's steady log, which is closed while the get waits.
+func (c *cluster) readWithoutConfirmations() {
+	const openingPutCount = 4
+	key := c.workload.drawKey(c.random)
+	// A range with one voter needs no confirmation.
+	if c.scenario.HasRecoveries || c.scenario.HasBootstrapFaults || key == counterKey {
+		return
+	}
+	for range openingPutCount {
+		c.writeNewValue(key, time.Second)
+	}
+	defer c.addFilter(func(message raftMessage) bool {
+		return message.RangeID != keyspace.SystemRangeID && message.Message.Kind == consensus.MessageHeartbeatResponse
+	})()
+	c.logger.Info("fault: read without confirmations", "key", key)
+	_, err := c.auditor.readKey(key, time.Second)
+	if err == nil {
+		c.failRun("a get of key %q succeeded, although no follower has confirmed its leader", key)
+	}
 }

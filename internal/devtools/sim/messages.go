@@ -39,11 +39,23 @@ type acknowledgements struct {
 	termStartTime time.Time
 }
 
+type replicaPair struct {
+	from replicaKey
+	to   keyspace.ReplicaID
+}
+
+type heartbeatRound struct {
+	term    keyspace.Term
+	context uint64
+}
+
 // messageState is what the simulator derives from Raft traffic.
 type messageState struct {
 	filters      []*messageFilter
 	decoder      multiraft.EnvelopeDecoder
 	acknowledged map[replicaKey]acknowledgements
+	// heartbeats has the last one from each replica to each other.
+	heartbeats map[replicaPair]heartbeatRound
 	// replay is set during the fault "stale frames".
 	replay *frameReplay
 	// frameCount counts the frames since the last poll.
@@ -74,6 +86,7 @@ func (c *cluster) inspectFrame(from, to *host, header, payload []byte) (isLost b
 	sender := c.machines[slices.Index(c.network.hosts, from)]
 	for _, envelope := range envelopes {
 		c.recordMessage(sender, envelope)
+		c.checkHeartbeatContext(envelope)
 		for _, filter := range c.filters {
 			isLost = (*filter)(raftMessage{from, to, envelope}) || isLost
 		}
@@ -121,6 +134,23 @@ func (c *cluster) recordMessage(sender *machine, envelope replica.Envelope) {
 	}
 	known.vote = vote
 	c.acknowledged[key] = known
+}
+
+// checkHeartbeatContext checks that a leader's contexts never fall. A late response would otherwise confirm a later read (I9).
+func (c *cluster) checkHeartbeatContext(envelope replica.Envelope) {
+	message := envelope.Message
+	if message.Kind != consensus.MessageHeartbeat {
+		return
+	}
+	if c.heartbeats == nil {
+		c.heartbeats = map[replicaPair]heartbeatRound{}
+	}
+	pair := replicaPair{replicaKey{envelope.RangeID, message.From}, message.To}
+	last, next := c.heartbeats[pair], heartbeatRound{message.Term, message.Context}
+	c.heartbeats[pair] = next
+	if next.term == last.term && next.context < last.context {
+		c.process.Go(func() { c.failRun("replicas %+v have the heartbeat %+v after %+v", pair, next, last) })
+	}
 }
 
 // checkAcknowledgements checks that no replica has lost a term, vote or entry that it acknowledged (I9).

@@ -252,6 +252,7 @@ func (c *client) recoverCluster() {
 	c.process.Sleep(time.Second)
 	c.observations, c.auditor = newObservations(), c.addClient("successor")
 	clear(c.acknowledged)
+	clear(c.heartbeats)
 	restartAll()
 	c.requireSuccess("init", c.initializeCluster(version.Cluster))
 	c.requireSuccess("joining", admin.WaitUntilReady(c.auditor.router, len(c.machines), c.getDeadline(progressTimeout)))

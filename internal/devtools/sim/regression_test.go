@@ -33,6 +33,7 @@ var regressionSeeds = []struct {
 	{"ownership lost during a collection", "copies", 1, "state: a collection lost its ownership token"},
 	{"corrupt hot table", "corrupt-disk", 1, "counter: replicas_damaged_total"},
 	{"frames that arrive after a change of their range", "streams", 1, "log: fault: stale frames"},
+	{"puts that outlast their steady log", "steady-logs", 1, "counter: steady_log_closes_total response"},
 	{"backfill", "catch-up", 1, "counter: backfill_bytes_total"},
 	{"snapshot that keeps older tables", "catch-up-with-crashes", 1, "counter: snapshots_retaining_total"},
 	{"rebuilt object", "lost-objects", 1, "counter: cold_repair_bytes_total"},

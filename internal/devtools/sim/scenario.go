@@ -27,16 +27,18 @@ type scenario struct {
 
 	ClientCount, KeyCount, MaxValueSize int
 	DeleteRangePercent                  int
-	HasRetention                        bool
-	HasRecoveries                       bool
-	UncertainKeys                       recovery.UncertainKeysChoice
-	HasDelayedCommands                  bool
-	HasCounter, HasKeyGroups            bool
-	HasSnapshots, HasImports, HasFeeds  bool
-	MaxThinkTime                        time.Duration
-	OperatorCount                       int
-	MaxAdminPause                       time.Duration
-	AdminOperations                     []string
+	// PlainPercent is the share of operations that can only be a get or an unconditional put.
+	PlainPercent                       int
+	HasRetention                       bool
+	HasRecoveries                      bool
+	UncertainKeys                      recovery.UncertainKeysChoice
+	HasDelayedCommands                 bool
+	HasCounter, HasKeyGroups           bool
+	HasSnapshots, HasImports, HasFeeds bool
+	MaxThinkTime                       time.Duration
+	OperatorCount                      int
+	MaxAdminPause                      time.Duration
+	AdminOperations                    []string
 
 	FaultPhaseDuration, MaxFaultPause time.Duration
 	Faults                            []string
@@ -90,6 +92,8 @@ func drawScenario(random *rand.Rand) scenario {
 	if s.DiskLimit == 0 && s.MaxFaultPause%10 == 0 {
 		s.slowBackfills()
 		s.Faults = append(s.Faults[:min(len(s.Faults), 1)], "catch-up in a random order", "catch-up in a random order")
+	} else if s.DiskLimit == 0 && s.MaxThinkTime%4 == 0 {
+		s.speedUpWrites()
 	}
 	return s
 }
@@ -129,8 +133,8 @@ func drawTuning(random *rand.Rand) node.Tuning {
 			HotBlockSize:         drawItem(random, 128, 0),
 			Version1Share:        drawItem(random, 0, 0.4),
 			SnapshotChunkSize:    drawItem[int64](random, 2<<10, 0),
-			CachedReplicaCount:   drawItem(random, 1, 0),
-			FrequentWriteCount:   drawItem(random, 1, 0),
+			CachedReplicaCount:   drawItem(random, -1, -1, 1, 0),
+			FrequentWriteCount:   drawItem(random, 1, 1, 32, 0),
 		},
 		Cold: cold.Options{
 			WarmingInterval:     drawItem(random, 0, 300*time.Millisecond),

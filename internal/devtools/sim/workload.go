@@ -198,7 +198,10 @@ func (c *client) runRandomOperation() {
 	random, w := c.process.Random(), c.workload
 	key, timeout := w.drawKey(random), drawDuration(random, 50*time.Millisecond, 20*time.Second)
 	// A read that fails has no result to check.
+	isPlain := c.scenario.PlainPercent > 0 && random.IntN(100) < c.scenario.PlainPercent
 	switch choice := random.IntN(100); {
+	case isPlain && choice >= 15:
+		c.writeKey(key, history.Operation{Value: w.addValue(random, c.scenario.MaxValueSize)}, timeout)
 	case choice < 35:
 		_, _ = c.readKey(key, timeout)
 	case choice < 38:

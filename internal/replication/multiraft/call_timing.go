@@ -3,6 +3,7 @@ package multiraft
 import (
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/settings"
 )
@@ -34,13 +35,12 @@ func (m *Manager) isSlow(duration time.Duration) bool {
 // finishCallTiming requires the worker's mutex.
 func (s *hostedReplica) finishCallTiming(call *kv.Call) {
 	if total := getCallDuration(call, s.worker.timer.current.DeliveredAt); s.worker.manager.isSlow(total) {
-		s.logSlowCall(call, total)
+		s.worker.logSlowCall(s.rangeID, call, total)
 	}
 }
 
 // logSlowCall requires the worker's mutex.
-func (s *hostedReplica) logSlowCall(call *kv.Call, total time.Duration) {
-	w := s.worker
+func (w *worker) logSlowCall(rangeID keyspace.RangeID, call *kv.Call, total time.Duration) {
 	var walSync time.Duration
 	if call.Kind.IsWrite() {
 		walSync = min(w.timer.slowSyncEnd.Sub(w.timer.slowSyncStart), max(w.timer.slowSyncEnd.Sub(w.now.Add(-total)), 0))
@@ -48,7 +48,7 @@ func (s *hostedReplica) logSlowCall(call *kv.Call, total time.Duration) {
 			walSync = max(walSync, w.now.Sub(w.unsynced[0].submittedAt))
 		}
 	}
-	w.manager.slowCalls.RecordCall(w.now, s.rangeID, call, total, walSync)
+	w.manager.slowCalls.RecordCall(w.now, rangeID, call, total, walSync)
 }
 
 // finishReadTiming follows the read of a call outside the worker.

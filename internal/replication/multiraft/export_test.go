@@ -5,6 +5,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
 	"github.com/curlew-grid/tierkv/internal/replication/replicarecord"
 	"github.com/curlew-grid/tierkv/internal/storage/engine"
@@ -47,3 +48,19 @@ func (m *Manager) SumCallBytes() (byteCount int64) {
 
 // AddCallBytes changes what the node's budget counts for calls.
 func (m *Manager) AddCallBytes(delta int64) { m.budget.callBytes.Add(delta) }
+
+// FlushRange checkpoints the range's replica.
+func (m *Manager) FlushRange(rangeID keyspace.RangeID) error {
+	return m.flushReplicas(m.Scheduler.NewYielder(), m.findReplica(rangeID))
+}
+
+// AddLearner makes the range's leader add a learner, which it removes again after Tuning.LearnerTimeout.
+func (m *Manager) AddLearner(rangeID keyspace.RangeID, nodeID keyspace.NodeID) error {
+	s := m.findReplica(rangeID)
+	descriptor := s.getState().Descriptor
+	learner := keyspace.Replica{ID: descriptor.NextReplicaID, NodeID: nodeID, Role: keyspace.RoleLearner}
+	_, err := s.commitCommand(rangestate.Command{ChangeReplicas: &rangestate.ChangeReplicas{
+		ConfigVersion: descriptor.ConfigVersion, Replicas: append(slices.Clone(descriptor.Replicas), learner),
+	}})
+	return err
+}

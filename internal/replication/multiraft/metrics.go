@@ -3,6 +3,8 @@ package multiraft
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/curlew-grid/tierkv/internal/replication/steady"
 )
 
 type metrics struct {
@@ -12,6 +14,8 @@ type metrics struct {
 	installedSnapshots, absorbedReplicas, overflowBytes         prometheus.Counter
 	incrementalSnapshots, retainingSnapshots, backfillBytes     prometheus.Counter
 	removedReplicas, damagedReplicas, overloadRefusals          prometheus.Counter
+	steadyEntries, ordinaryEntries                              prometheus.Counter
+	steadyCloses                                                [steady.CauseCount]prometheus.Counter
 	residentGets                                                prometheus.Counter
 }
 
@@ -19,7 +23,20 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	newCounter := func(name, help string) prometheus.Counter {
 		return promauto.With(registerer).NewCounter(prometheus.CounterOpts{Name: "tierkv_" + name + "_total", Help: help})
 	}
+	newCounters := func(name, help, label string) *prometheus.CounterVec {
+		options := prometheus.CounterOpts{Name: "tierkv_" + name + "_total", Help: help}
+		return promauto.With(registerer).NewCounterVec(options, []string{label})
+	}
+	entries := newCounters("log_entries", "Log entries appended as leader or follower, by path: steady or ordinary.", "path")
+	closes := newCounters("steady_log_closes", "Times that a range left the steady path, by cause.", "cause")
+	var steadyCloses [steady.CauseCount]prometheus.Counter
+	for cause := range steady.CauseCount {
+		steadyCloses[cause] = closes.WithLabelValues(cause.String())
+	}
 	return &metrics{
+		steadyEntries:        entries.WithLabelValues("steady"),
+		ordinaryEntries:      entries.WithLabelValues("ordinary"),
+		steadyCloses:         steadyCloses,
 		flushBytes:           newCounter("flush_bytes", "Bytes of hot tables written from memtables."),
 		hotCompactionBytes:   newCounter("hot_compaction_bytes", "Bytes of hot tables written by compaction."),
 		evictedBytes:         newCounter("evicted_bytes", "Bytes of uploaded hot tables evicted."),
@@ -40,6 +57,22 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		residentGets:         newCounter("resident_gets", "Gets that a worker answered from hot tables in memory, without a task."),
 		conditionLookups:     newCounter("condition_lookups", "Keys of conditional writes that were read from tables."),
 		overloadRefusals:     newCounter("overload_refusals", "Requests refused for lack of memory or CPU time."),
+	}
+}
+
+// publishEntryCounts ends each batch, since the counters are shared by all workers.
+func (w *worker) publishEntryCounts() {
+	moveCount := func(counter prometheus.Counter, count *int) {
+		if *count > 0 {
+			counter.Add(float64(*count))
+			*count = 0
+		}
+	}
+	metrics, counts := w.manager.metrics, &w.steady.Counts
+	moveCount(metrics.ordinaryEntries, &w.ordinaryEntryCount)
+	moveCount(metrics.steadyEntries, &counts.Entries)
+	for cause := range counts.Closes {
+		moveCount(metrics.steadyCloses[cause], &counts.Closes[cause])
 	}
 }
 

@@ -112,7 +112,7 @@ type Tuning struct {
 	Version1Share float64
 	// SnapshotChunkSize is the most table data in one snapshot message.
 	SnapshotChunkSize int64
-	// CachedReplicaCount is the number of replicas that fit in the cache of a worker's core.
+	// CachedReplicaCount is the number of replicas that fit in the cache of a worker's core. None does if it is negative.
 	CachedReplicaCount int
 	// FrequentWriteCount and InspectView are as in replica.Options.
 	FrequentWriteCount int

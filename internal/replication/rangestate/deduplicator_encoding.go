@@ -127,6 +127,9 @@ func DecodeDeduplicator(data []byte) (*Deduplicator, error) {
 			reader.MarkCorrupt()
 		}
 		d.appendRecord(decoded)
+		if decoded.hasFailed() {
+			d.newestFailureStamp = decoded.getStamp()
+		}
 	}
 	if d.horizon < 0 {
 		reader.MarkCorrupt()

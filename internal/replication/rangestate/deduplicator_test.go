@@ -65,3 +65,20 @@ func TestEncodingKeepsDifferencesOfEverySize(t *testing.T) {
 		t.Errorf("the %d decoded records differ from the %d encoded ones", len(actual), len(expected))
 	}
 }
+
+func TestMinSuccessStampFollowsFailedConditionsThroughCheckpointsAndMerges(t *testing.T) {
+	d := NewDeduplicator(10)
+	d.recordWrite(30, kv.OperationID{Client: 1}, false)
+	d.recordWrite(20, kv.OperationID{Client: 2}, true)
+	decoded, err := DecodeDeduplicator(d.AppendEncoded(nil))
+	if err != nil {
+		t.Fatal(err)
+	}
+	merged := NewDeduplicator(5)
+	merged.Merge(d)
+	for name, actual := range map[string]*Deduplicator{"original": d, "decoded": decoded, "merged": merged} {
+		if stamp := actual.GetMinSuccessStamp(); stamp != 21 {
+			t.Errorf("the %s records have the stamp %d, expected 21", name, stamp)
+		}
+	}
+}

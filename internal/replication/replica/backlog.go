@@ -43,6 +43,7 @@ func (r *Replica) creditBacklog(wireBytes int64) {
 
 // ResumeBacklog tries again to send the appends that Host.AdmitBacklog refused.
 func (r *Replica) ResumeBacklog() {
+	r.endSteadyState()
 	for _, id := range r.deferredMembers {
 		r.group.ResumeProbe(id)
 		r.host.ScheduleProcessing()

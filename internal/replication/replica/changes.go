@@ -52,6 +52,7 @@ func (r *Replica) advanceFeedEpoch(term keyspace.Term) {
 
 // IsAtLastChange reports whether the range has the position's keys and epoch, and no change after it. It allocates nothing.
 func (r *Replica) IsAtLastChange(position feedmeta.Position) bool {
+	r.endSteadyState()
 	return r.scope.HasFeed && !r.scope.IsFrozen && position.Sequence == feedmeta.NewSequence(r.scope.Generation, r.countOpenChanges()) &&
 		position.Epoch == r.state.Feeds.Epoch && r.state.Descriptor.Span.ContainsSpan(position.Span)
 }

@@ -55,6 +55,7 @@ type fakeHost struct {
 	suspectedNode     keyspace.NodeID
 	narrowLinkNode    keyspace.NodeID
 	restoreFence      rangestate.RestoreFence
+	steadyState       SteadyState
 }
 
 func newTestState() *rangestate.State {
@@ -370,6 +371,8 @@ func (a hostAdapter) StartRead(call *kv.Call, view View) {
 	view.Release()
 	a.CompleteCall(call, kv.Response{Status: kv.StatusNotFound})
 }
+
+func (a hostAdapter) EndSteadyState() { a.h.mergeSteadyState() }
 
 func (hostAdapter) CreditBacklog(int64) {}
 

@@ -59,7 +59,7 @@ func (g *streamingGroup) streamWrites(requests ...kv.Request) (calls []*kv.Call)
 	g.a.ParseOpenBatch(&batch)
 	encoder.AddAppend(&sent, &batch)
 	g.entries[sent.PreviousIndex+1] = bytes.Clone(g.a.writes.batch)
-	_, token := g.a.TakeStreamAppend(&sent, &batch, &Scratch{MayDeferApply: true})
+	token := g.a.TakeStreamAppend(&sent, &batch, &Scratch{MayDeferApply: true})
 	g.a.MarkStreamSynced(token)
 	g.lastAppend = sent
 	var decoder stream.Decoder
