@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/curlew-grid/tierkv/client"
+	"github.com/curlew-grid/tierkv/internal/base/rowtemplate"
 )
 
 func TestExportImportsIntoAnotherCluster(t *testing.T) {
@@ -80,7 +83,9 @@ func TestImportCommands(t *testing.T) {
 	if result := c.tryCommand("batch", "write", "--progress", "--file", path+".jsonl"); result.output != "" || !strings.HasPrefix(result.errorOutput, "1 lines succeeded") {
 		t.Errorf("batch write --progress gave %+v", result)
 	}
-	requireResult(run, 0, "Imported 3 rows", "The import has ended")
+	requireResult(run+" --dry-run", 0, "would import 1 rows", "m/1\t10\n")
+	requireResult("get m/3", 1, "")
+	requireResult(run, 0, "Imported 1 rows", " 1 hidden by existing keys with another value", " 1 hidden by deletions", "The import has ended")
 	requireResult("batch get m/1 m/2 m/3", 1, "m/1\tok\tlive\nm/2\tnot found\nm/3\tok\t30\n")
 	requireResult("import abort --prefix m/", 1, "no import")
 	requireResult(run+" --overwrite", 0, "Imported 3 rows")
@@ -93,6 +98,18 @@ func TestImportCommands(t *testing.T) {
 		t.Errorf("a key outside the prefix gives the error %v", err)
 	}
 	requireNoError(t, goClient.AbortImport(ctx, options.Prefix))
+	var summary client.ImportSummary
+	options.KeepOpen = true
+	options.ReportSummary = func(reported client.ImportSummary) { summary = reported }
+	c.runCommand("put", "n/1", "live")
+	requireNoError(t, goClient.Import(ctx, options, func(yield func(client.Entry, error) bool) {
+		_ = yield(client.Entry{Key: []byte("n/1")}, nil) && yield(client.Entry{Key: []byte("n/2")}, nil) && yield(client.Entry{Key: []byte("n/2")}, nil)
+	}))
+	if expected := (client.ImportSummary{ReadCount: 3, RepeatedCount: 1, IsCompared: true, AddedCount: 1, DifferentCount: 1}); summary != expected {
+		t.Errorf("the summary is %+v, expected %+v", summary, expected)
+	}
+	requireResult("import status --json", 0, `"state":"open"`)
+	requireNoError(t, goClient.FinishImport(ctx, options.Prefix))
 	requireResult("import status --json", 0, "[]")
 }
 
@@ -111,5 +128,72 @@ func TestImportHonoursRedisDeleteButNoRefusedDelete(t *testing.T) {
 	c.runCommand("import", "run", "--prefix", "m/", "--format", "csv", path)
 	if actual := c.runCommand("scan"); actual != "m/refused\t1\n" {
 		t.Errorf("the rows are %q, expected only m/refused", actual)
+	}
+}
+
+// writeLocalYear writes each quarter of an hour of 2023 for two meters, as a German portal does. The load is constant
+// at night, so that the rows of the repeated hour are equal. It returns the expected scan of each meter.
+func writeLocalYear(t *testing.T, path string) (expectedRows string, expectedWh int) {
+	zone, err := rowtemplate.LoadTimeZone("Europe/Berlin")
+	requireNoError(t, err)
+	var text, rows strings.Builder
+	text.WriteString("Verbrauch 2023\r\n\r\nZ\xe4hler;Datum;von;bis;kWh;kWh;\r\n")
+	for start := time.Date(2023, 1, 1, 0, 0, 0, 0, zone); start.Year() == 2023; start = start.Add(15 * time.Minute) {
+		wh := 1005
+		if start.Hour() > 5 {
+			wh = int(start.Unix() / 900 * 7919 % 3000)
+		}
+		expectedWh += wh
+		fmt.Fprintf(&rows, "m/METER/%s\t%d\n", start.UTC().Format("20060102150405"), wh)
+		for meter := 1; meter <= 2; meter++ {
+			fmt.Fprintf(&text, "%d;%s;%s;0;%d,%03d\r\n", meter, start.Format("02.01.2006;15:04"), start.Add(15*time.Minute).Format("15:04"), wh/1000, wh%1000)
+		}
+	}
+	text.WriteString("1;01.01.2024;00:00;00:15;0;-\r\nSumme;;;;0;1\r\n")
+	requireNoError(t, os.WriteFile(path, []byte(text.String()), 0o600))
+	return rows.String(), expectedWh
+}
+
+func TestYearOfLocalReadingsBillsToTheExactTotal(t *testing.T) {
+	c, directory := startCluster(t, clusterOptions{}), t.TempDir()
+	path, rejectPath := filepath.Join(directory, "year.csv"), filepath.Join(directory, "rejected.jsonl")
+	expectedRows, expectedWh := writeLocalYear(t, path)
+	arguments := []string{
+		"import", "run", "--prefix", "m/", "--format", "csv", path, "--encoding", "windows-1252", "--footer", "Summe",
+		"--key-template", "m/{{Zähler}}/{{Datum|join von|time dmy}}", "--value-template", "{{kWh#2|number comma|scale 1000}}",
+		"--reject-file", rejectPath, "--max-rejected", "1", "--json",
+	}
+	if result := c.tryCommand(arguments...); result.exitCode != 2 || !strings.Contains(result.errorOutput, "--time-zone") {
+		t.Fatalf("without a zone, the import gave %+v", result)
+	}
+	c.runCommand("range", "split", "m/1/202307")
+	arguments = append(arguments, "--time-zone", "Europe/Berlin")
+	const rowCount = 2 * 365 * 96
+	summary := c.runCommand(append(arguments, "--keep-open")...)
+	if expected := fmt.Sprintf(`"read":%d,"repeated":0,"rejected":1,"skipped":1,"added":%d,"hidden":0,`, rowCount+1, rowCount); !strings.Contains(summary, expected) {
+		t.Errorf("the summary is %s, expected %s", summary, expected)
+	}
+	if rejected, err := os.ReadFile(rejectPath); err != nil || !strings.Contains(string(rejected), `"text":"1;01.01.2024;00:00;00:15;0;-"`) {
+		t.Errorf("the reject file has %q, with the error %v", rejected, err)
+	}
+	for _, meter := range []string{"1", "2"} {
+		actualRows, actualWh := c.runCommand("scan", "--prefix", "m/"+meter+"/"), 0
+		for line := range strings.Lines(actualRows) {
+			wh, err := strconv.Atoi(strings.Fields(line)[1])
+			requireNoError(t, err)
+			actualWh += wh
+		}
+		if actualWh != expectedWh || actualRows != strings.ReplaceAll(expectedRows, "METER", meter) {
+			t.Errorf("meter %s has %d Wh, expected %d, or its readings have other times", meter, actualWh, expectedWh)
+		}
+	}
+	c.runCommand("delete-range", "--prefix", "m/2/")
+	summary = c.runCommand(append(arguments, "--keep-open")...)
+	if expected := fmt.Sprintf(`"added":0,"hidden":%d,"hidden_by_equal_value":%d,`, rowCount, rowCount/2); !strings.Contains(summary, expected) {
+		t.Errorf("the repeat's summary is %s, expected %s", summary, expected)
+	}
+	c.runCommand("import", "finish", "--prefix", "m/")
+	if rows := c.runCommand("scan", "--prefix", "m/2/"); rows != "" {
+		t.Errorf("the erased meter has the rows %.80q", rows)
 	}
 }

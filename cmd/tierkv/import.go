@@ -12,7 +12,7 @@ import (
 
 func newImportCommand() *cobra.Command {
 	return newGroupCommand("import", "Load files straight into the cold tier",
-		newImportRunCommand(), newImportBeginCommand(), newImportStatusCommand(), newImportAbortCommand())
+		newImportRunCommand(), newImportBeginCommand(), newImportStatusCommand(), newImportFinishCommand(), newImportAbortCommand())
 }
 
 // addImportPrefixFlag returns a function that decodes --prefix.
@@ -58,22 +58,30 @@ func newImportStepCommand(use, short string, isPrefixRequired bool, run func(inv
 
 func newImportBeginCommand() *cobra.Command {
 	var allowsDeletedKeys *bool
-	const short = "Remember deletions under a prefix until the next successful run, so that it cannot revive a key"
+	const short = "Remember deletions under a prefix until its import ends, so that no run can revive a key"
 	command := newImportStepCommand("begin --prefix P", short, true, func(current invocation, prefix keyspace.Key) error {
 		if err := newImportClient(current).BeginImport(importapi.Options{Prefix: prefix, AllowsDeletedKeys: *allowsDeletedKeys}); err != nil {
 			return err
 		}
-		fmt.Fprintln(current.errorOutput, "The import is open until one `import run` succeeds, so pass all files to that command.")
+		fmt.Fprintln(current.errorOutput, "The import is open until one `import run` succeeds; add --keep-open to each run that is not the last.")
 		return printWriteResult(current, kv.Response{})
 	})
 	allowsDeletedKeys = addDeletedKeysFlag(command)
 	return command
 }
 
+func newImportFinishCommand() *cobra.Command {
+	const short = "End an import that runs with --keep-open have loaded, unless it has failed or a run is unfinished"
+	return newImportEndCommand("finish --prefix P", short, importapi.Client.FinishImport)
+}
+
 func newImportAbortCommand() *cobra.Command {
-	const short = "End an open import; the rows that it has loaded stay"
-	return newImportStepCommand("abort --prefix P", short, true, func(current invocation, prefix keyspace.Key) error {
-		if wasOpen, err := newImportClient(current).AbortImport(prefix); err != nil {
+	return newImportEndCommand("abort --prefix P", "End an open import; the rows that it has loaded stay", importapi.Client.AbortImport)
+}
+
+func newImportEndCommand(use, short string, endImport func(importapi.Client, keyspace.Key) (wasOpen bool, _ error)) *cobra.Command {
+	return newImportStepCommand(use, short, true, func(current invocation, prefix keyspace.Key) error {
+		if wasOpen, err := endImport(newImportClient(current), prefix); err != nil {
 			return err
 		} else if !wasOpen {
 			return newCheckError("no import of prefix %q is open", prefix)

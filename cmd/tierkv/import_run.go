@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -29,43 +30,51 @@ const minSortMemory = 8 << 20
 
 // importRun is one `import run`.
 type importRun struct {
-	files                     importfile.Options
-	options                   importapi.Options
-	writeTimeText, memoryText string
-	shouldOverwrite           bool
-	s3                        objstore.S3Config
-	s3Flags                   *pflag.FlagSet
+	files                                      importFileFlags
+	options                                    importapi.Options
+	writeTimeText, memoryText                  string
+	shouldOverwrite, isDryRun, skipsComparison bool
+	s3                                         objstore.S3Config
+	s3Flags                                    *pflag.FlagSet
 
-	stager importfile.Stager
+	stager     importfile.Stager
+	input      importapi.Input
+	counts     importfile.Counts
+	comparison importapi.Comparison
 	// totalCount is zero until all rows are sorted.
 	totalCount, loadedCount atomic.Int64
 }
 
 func newImportRunCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "run --prefix P --format parquet|csv|jsonl FILE...",
+		Use:   "run --prefix P --format parquet|csv|jsonl|nem12 FILE...",
 		Short: "Check, sort and load files; repeat it to resume",
 		Long: `Check and sort all rows of the files, and then add them to the cold tier. A FILE is a path or s3://BUCKET/NAME, and may be gzipped.
 The import changes only keys that are absent, and that were not deleted. Repeating the command resumes it.
-A successful run ends the import, and with it the memory of deletions, so pass all files to one command.
+A successful run ends the import, and with it the memory of deletions, unless it has --keep-open.
 
 Rows have the columns key and value, unless templates build those. In a template, {{COLUMN|FILTER|...}} is a column's text.
-The filters are time [dmy|mdy], trim, digits, pad WIDTH, slice START END, number and json.`,
+COLUMN is a name, or a position such as #3. The filters are:
+  time [dmy|mdy|unix|unixms|excel] [end] [floor] [ms], period MINUTES COLUMN,
+  number [comma] [grouped], scale FACTOR, round [DIGITS],
+  join COLUMN, default TEXT, trim, remove TEXT, digits, pad WIDTH, slice START END and json.`,
 		Example: `  tierkv import run --prefix m/ --format parquet export/*.parquet
   tierkv import run --prefix m/ --format csv readings.csv.gz \
-    --key-template 'm/0042/{{meter|pad 8}}/h/{{read_at|time}}' --value-template '{"wh":{{wh|number}}}'`,
+    --key-template 'm/0042/{{meter|pad 8}}/h/{{read_at|time}}' --value-template '{"wh":{{wh|number}}}'
+  tierkv import run --prefix m/ --format csv portal.csv --time-zone Europe/Berlin --dry-run \
+    --key-template 'm/7/{{Datum|join Zeit|time dmy}}' --value-template '{{#4|number comma|scale 1000}}'`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	run := &importRun{s3Flags: pflag.NewFlagSet("s3", pflag.ContinueOnError)}
 	flags, getPrefix, allowsDeletedKeys := addClientFlags(command, noTimeout), addImportPrefixFlag(command, true), addDeletedKeysFlag(command)
-	command.Flags().StringVar((*string)(&run.files.Format), "format", "", "`format` of the files: parquet, csv or jsonl (required)")
-	command.Flags().StringVar(&run.files.KeyTemplate, "key-template", "", "`template` of a row's key (default {{key}})")
-	command.Flags().StringVar(&run.files.ValueTemplate, "value-template", "", "`template` of a row's value (default {{value}})")
-	command.Flags().StringVar(&run.files.TemporaryDirectory, "temp-dir", "", "`directory` for the sorted, compressed rows (default $TMPDIR)")
+	run.files.addFlags(command.Flags())
 	command.Flags().StringVar(&run.memoryText, "sort-memory", "256MiB", "`size` of the memory for rows that are out of order")
 	command.Flags().StringVar(&run.writeTimeText, "write-time", "", "`time` from which retention counts, as 2025-01-31 or in RFC 3339; required under a retention rule")
 	command.Flags().BoolVar(&run.shouldOverwrite, "overwrite", false, "send ordinary puts, which replace values and revive deleted keys")
 	command.Flags().BoolVar(&run.options.ReplacesUnfinishedRun, "replace-unfinished-run", false, "take over from a run with other rows that has not finished, which then fails")
+	command.Flags().BoolVar(&run.options.KeepsOpen, "keep-open", false, "leave the import open for further runs, until one without this flag or 'import finish'")
+	command.Flags().BoolVar(&run.isDryRun, "dry-run", false, "check the files, print the summary and the first rows, and change nothing")
+	command.Flags().BoolVar(&run.skipsComparison, "skip-comparison", false, "do not count the rows that existing keys hide; a dry run then needs no cluster")
 	addS3Flags(run.s3Flags, &run.s3)
 	command.Flags().AddFlagSet(run.s3Flags)
 	command.RunE = func(command *cobra.Command, names []string) error {
@@ -78,24 +87,52 @@ The filters are time [dmy|mdy], trim, digits, pad WIDTH, slice START END, number
 		if err != nil {
 			return newUsageError("%w", err)
 		}
-		if run.stager.Sorter, err = importsort.NewSorter(run.files.TemporaryDirectory); err != nil {
+		if run.stager.Sorter, err = importsort.NewSorter(run.files.options.TemporaryDirectory); err != nil {
 			return newUsageError("--temp-dir: %w", err)
 		}
 		defer run.stager.Sorter.Close()
-		return flags.runWithRouter(command, func(current invocation) error {
-			if err := run.runWithProgress(current, files); err != nil {
-				return fmt.Errorf("import run: %w", err)
-			}
-			return nil
-		})
+		run.stager.Sorter.Duplicates = duplicateRules[run.files.duplicates]
+		return run.runCommand(command, flags, files)
 	}
 	return command
 }
 
+func (r *importRun) needsCluster() bool {
+	return !r.isDryRun || (!r.skipsComparison && !r.shouldOverwrite)
+}
+
+func (r *importRun) runCommand(command *cobra.Command, flags *clientFlags, files []importfile.File) error {
+	hasStarted := false
+	run := func(current invocation) error {
+		hasStarted = true
+		if err := r.runWithProgress(current, files); err != nil {
+			return fmt.Errorf("import run: %w", err)
+		}
+		return nil
+	}
+	if !r.needsCluster() {
+		ctx, cancel := flags.newStreamContext(command)
+		defer cancel()
+		return run(invocation{isJSON: flags.isJSON, streamContext: ctx, output: command.OutOrStdout(), errorOutput: command.ErrOrStderr()})
+	}
+	err := flags.runWithRouter(command, run)
+	if err != nil && r.isDryRun && !hasStarted {
+		return fmt.Errorf("%w\nWith --skip-comparison, a dry run needs no cluster", err)
+	}
+	return err
+}
+
 func (r *importRun) parseArguments(prefix keyspace.Key, names []string) (files []importfile.File, err error) {
-	r.options.Prefix, r.files.Prefix, r.options.ReportProgress = prefix, []byte(prefix), r.loadedCount.Store
-	if r.stager.Parser, err = importfile.NewParser(r.files); err != nil {
+	r.options.Prefix = prefix
+	r.options.ReportProgress = r.loadedCount.Store
+	if !r.skipsComparison {
+		r.options.Comparison = &r.comparison
+	}
+	if r.stager.Parser, err = r.files.newParser([]byte(prefix), r.isDryRun); err != nil {
 		return nil, err
+	}
+	if r.shouldOverwrite && r.options.KeepsOpen {
+		return nil, errors.New("--overwrite opens no import, so it cannot have --keep-open")
 	}
 	memoryLimit, err := settings.ParseSize(r.memoryText)
 	if r.stager.MemoryLimit = int(memoryLimit); err != nil || memoryLimit < minSortMemory || memoryLimit > 1<<38 {
@@ -125,7 +162,7 @@ func (r *importRun) newOpener(name string) (func() (io.ReadCloser, error), error
 		path := strings.TrimPrefix(name, "file://")
 		info, err := os.Stat(path)
 		if err == nil && info.IsDir() {
-			err = fmt.Errorf("%s is a directory, expected its files, as in %s", path, filepath.Join(path, "*."+string(r.files.Format)))
+			err = fmt.Errorf("%s is a directory, expected its files, as in %s", path, filepath.Join(path, "*."+string(r.files.options.Format)))
 		}
 		var wasOpened bool
 		return func() (io.ReadCloser, error) {
@@ -163,47 +200,71 @@ func (r *importRun) runWithProgress(current invocation, files []importfile.File)
 			progress := backup.Progress{Phase: "loading rows", DoneCount: int(r.loadedCount.Load()), TotalCount: int(r.totalCount.Load())}
 			if progress.TotalCount == 0 {
 				progress = backup.Progress{Phase: "reading and sorting rows", DoneCount: int(r.stager.RowCount.Load())}
+			} else if r.isDryRun {
+				progress.Phase = "comparing rows"
 			}
 			printProgress(current.errorOutput, progress, time.Since(startTime))
 		case <-current.streamContext.Done():
+			if r.isDryRun {
+				return kv.NewError(kv.StatusRetry, "%v; the dry run has changed nothing", context.Cause(current.streamContext))
+			}
 			return kv.NewError(kv.StatusRetry, "%v; run the command again to resume, or `import abort`, since the import may still be open", context.Cause(current.streamContext))
 		case err := <-result:
 			if err != nil {
 				return err
-			} else if !r.shouldOverwrite {
-				fmt.Fprintln(current.errorOutput, "The import has ended, so deletions under its prefix are no longer remembered for another run.")
 			}
-			if current.isJSON {
-				return printJSON(current.output, map[string]int64{"rows": r.totalCount.Load()})
-			}
-			_, err = fmt.Fprintf(current.output, "Imported %d rows in %.1f s.\n", r.totalCount.Load(), time.Since(startTime).Seconds())
-			return err
+			return r.printSummary(current, time.Since(startTime))
 		}
 	}
 }
 
-func (r *importRun) importFiles(current invocation, files []importfile.File) error {
-	ctx, client := current.streamContext, newImportClient(current)
-	if !r.shouldOverwrite {
-		options, err := client.PrepareRun(r.options)
-		if err != nil {
-			return err
-		}
-		if r.options = options; options.ContinuesImport() {
-			fmt.Fprintln(current.errorOutput, "Continuing the open import of this prefix: keys that were deleted since it began stay deleted. To load those too, first run `import abort`.")
-		}
+// prepareRun refuses the run, if the cluster will, before the files are read.
+func (r *importRun) prepareRun(current invocation, client importapi.Client) error {
+	if r.shouldOverwrite || !r.needsCluster() {
+		return nil
+	} else if r.isDryRun {
+		return client.CheckRun(r.options)
 	}
-	input, err := r.stager.StageFiles(ctx, files)
-	if err != nil && ctx.Err() == nil {
-		return importapi.AddAbortError(newUsageError("%w\nNothing was imported", err), client.CancelRun(r.options))
-	} else if err != nil {
+	options, err := client.PrepareRun(r.options)
+	if err != nil {
 		return err
 	}
-	if r.totalCount.Store(input.CountRows()); !r.shouldOverwrite {
-		return client.RunImport(r.options, input)
+	r.options = options
+	if options.ContinuesImport() {
+		fmt.Fprintln(current.errorOutput, "Continuing the open import of this prefix: keys that were deleted since it began stay deleted. "+
+			"To load those too, first run `import abort`.")
+	}
+	return nil
+}
+
+func (r *importRun) stageFiles(ctx context.Context, files []importfile.File) (err error) {
+	if r.files.maxRejectedCount > 0 {
+		if r.stager.Rejects, err = importfile.NewRejects(r.files.rejectPath, r.files.maxRejectedCount); err != nil {
+			return fmt.Errorf("--reject-file: %w", err)
+		}
+	}
+	r.input, r.counts, err = r.stager.StageFiles(ctx, files)
+	r.totalCount.Store(r.input.CountRows())
+	return err
+}
+
+func (r *importRun) importFiles(current invocation, files []importfile.File) error {
+	ctx, client := current.streamContext, newImportClient(current)
+	if err := r.prepareRun(current, client); err != nil {
+		return err
+	}
+	switch err := r.stageFiles(ctx, files); {
+	case err != nil && ctx.Err() == nil:
+		return importapi.AddAbortError(newUsageError("%w\nNothing was imported", err), client.CancelRun(r.options))
+	case err != nil || !r.needsCluster():
+		return err
+	case r.isDryRun:
+		return client.CompareInput(r.options, r.input)
+	case !r.shouldOverwrite:
+		return client.RunImport(r.options, r.input)
 	}
 	_ = current.router.LoadRoutes(importapi.GetSpan(r.options.Prefix), current.getStepDeadline()) // The puts report a failure.
-	return importapi.PutRows(input, func(requests []kv.Request) []kv.Response {
+	return importapi.PutRows(r.input, func(requests []kv.Request) []kv.Response {
 		return rpc.ExecuteBatch(ctx, current.router, requests, current.getStepDeadline())
 	}, r.loadedCount.Store)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/platform/admission"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
@@ -24,12 +25,14 @@ const importConcurrency = 2
 // importer serves the methods of importapi for the ranges that the node leads.
 type importer struct {
 	*service
-	uploads *uploader
-	slots   *sched.Semaphore
+	uploads                *uploader
+	slots, comparisonSlots *sched.Semaphore
 }
 
 func startImporter(s *service, uploads *uploader) {
 	i := &importer{service: s, uploads: uploads, slots: sched.NewSemaphore(s.Scheduler, importConcurrency)}
+	i.comparisonSlots = sched.NewSemaphore(s.Scheduler, comparisonConcurrency)
+	nodeapi.RegisterRangeMethod(s.Methods, importapi.CompareRows, i.serveCompareRows)
 	registerSpanMethod(s, importapi.DescribeRange, i.serveDescribeRange)
 	registerSpanMethod(s, importapi.BeginRange, i.serveBeginRange)
 	registerSpanMethod(s, importapi.UploadRange, i.serveUploadRange)
@@ -57,6 +60,7 @@ func (i *importer) describeRange(state *rangestate.State, span keyspace.Span) im
 	hasLimit := func(segment expiry.Segment) bool { return segment.Duration != expiry.Forever }
 	status := importapi.RangeStatus{
 		Span: state.Descriptor.Span, HasRetention: slices.ContainsFunc(segments, hasLimit), EndedID: state.Import.EndedID, StoresRecords: true,
+		ComparesRows: i.ActiveVersion.Supports(version.Cluster6),
 	}
 	if forgotten := state.ListForgottenSpans(span); len(forgotten) > 0 {
 		status.ForgottenSpan = &forgotten[0]
@@ -205,7 +209,7 @@ func (i *importer) storeRows(state *rangestate.State, holds []rangestate.ImportH
 	}
 	packer := i.newPacker(objstore.PriorityCompaction, i.metrics.importBytes, inputBytes, admission.Maintenance)
 	defer packer.releaseBuffer()
-	rows := &importedRows{RowReader: importapi.NewRowReader(len(request.Blocks), func(index int) ([]byte, error) { return request.Blocks[index], nil })}
+	rows := newImportedRows(request.Blocks)
 	for _, hold := range holds {
 		rows.span = hold.Span
 		source.entries = state.Manifest.Deletions.Filter(rows, hold.Span, hold.LastDeletion, table.Forward)
@@ -226,6 +230,11 @@ type importedRows struct {
 	*importapi.RowReader
 	span        keyspace.Span
 	isPastBound bool
+}
+
+func newImportedRows(blocks [][]byte) *importedRows {
+	readBlock := func(index int) ([]byte, error) { return blocks[index], nil }
+	return &importedRows{RowReader: importapi.NewRowReader(len(blocks), readBlock)}
 }
 
 func (r *importedRows) Next() bool {

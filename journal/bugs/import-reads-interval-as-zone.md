@@ -12,4 +12,4 @@
 
 **Cost.** `2027-01-31 04:00-05:00` needs seconds or a `T`.
 
-**Test.** `TestTimeFilterGuessesNoOrder` in internal/operations/importfile.
+**Test.** `TestTimeFilterGuessesNoOrder` in internal/base/rowtemplate.

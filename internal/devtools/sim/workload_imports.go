@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/base/invariant"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/history"
@@ -43,8 +44,19 @@ func (c *client) runImport() {
 			}
 		}
 		options.ReplacesUnfinishedRun = true
+		options.KeepsOpen = drawBool(random)
+		options.Comparison = &importapi.Comparison{}
 		err = newClient().RunImport(options, importapi.NewMemoryInput(random.Uint64()|1, rows, 1+random.IntN(20)))
 		c.coverage["run import: "+kv.GetStatus(err).String()]++
+		// The values are new, and the comparison precedes the load.
+		if hidden := options.Comparison.HiddenRows; hidden.CountRows() > int64(len(rows)) || hidden.EqualCount > 0 {
+			invariant.Fail("I21", "an import of %d new rows counts the hidden rows %+v", len(rows), hidden)
+		}
+	}
+	// Otherwise the next run continues the import.
+	if err == nil && options.KeepsOpen && drawBool(random) {
+		_, err = newClient().FinishImport(options.Prefix)
+		c.coverage["finish import: "+kv.GetStatus(err).String()]++
 	}
 	if err != nil && drawBool(random) {
 		_, err = newClient().AbortImport(options.Prefix)

@@ -10,7 +10,11 @@ import (
 // maxFieldCount bounds the memory for a line of delimiters.
 const maxFieldCount = 1 << 18
 
-var errBareReturn = errors.New("a CR without an LF after it; convert the line endings to LF or CRLF")
+var (
+	errBareReturn  = errors.New("a CR without an LF after it; convert the line endings to LF or CRLF")
+	errPaddedQuote = errors.New("a space before its opening quote")
+	errStrayQuote  = errors.New("extraneous or missing quote")
+)
 
 // csvParser splits records as in RFC 4180, except that a quote is data unless it starts a field. encoding/csv would
 // refuse such a quote or join rows at it, and would turn a CRLF inside quotes into an LF.
@@ -37,7 +41,7 @@ func (p *csvParser) parseRecord(line []byte, readLine func() ([]byte, error)) (e
 			line = unpadded
 		}
 		if isQuoted := len(unpadded) > 0 && unpadded[0] == '"'; isQuoted && len(unpadded) < len(line) {
-			return fmt.Errorf("field %d has a space before its opening quote; remove the space, or quote the whole field", index+1)
+			return fmt.Errorf("field %d has %w; remove the space, or quote the whole field", index+1, errPaddedQuote)
 		} else if isQuoted {
 			line, err = p.appendQuoted(line[1:], readLine)
 		} else {
@@ -48,12 +52,19 @@ func (p *csvParser) parseRecord(line []byte, readLine func() ([]byte, error)) (e
 		} else if line[0] == '\r' {
 			return fmt.Errorf("the row has %w", errBareReturn)
 		} else if line[0] != p.delimiter {
-			return fmt.Errorf("extraneous or missing quote: field %d continues with %.20q after its closing quote", index+1, line)
+			return fmt.Errorf("%w: field %d continues with %.20q after its closing quote", errStrayQuote, index+1, line)
 		} else if index == maxFieldCount {
 			return fmt.Errorf("the row has more than %d fields", maxFieldCount)
 		}
 		line = line[1:]
 	}
+}
+
+func getOptionalField(fields [][]byte, index int) []byte {
+	if index >= len(fields) {
+		return nil
+	}
+	return fields[index]
 }
 
 func trimLineEnding(line []byte) []byte {

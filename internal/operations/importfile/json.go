@@ -8,7 +8,12 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/rowtemplate"
 )
 
-type jsonReader struct{ lines lineReader }
+type jsonReader struct {
+	lines lineReader
+	line  []byte
+}
+
+func (r *jsonReader) getText() []byte { return r.line }
 
 func (r *jsonReader) getPosition() int64 { return int64(r.lines.lineCount) }
 
@@ -24,9 +29,13 @@ func (r *jsonReader) readRecord(record *rowtemplate.Record) error {
 		// Concatenated files have a byte-order mark on later lines too.
 		line = bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\ufeff")))
 	}
+	r.line = line
 	err := record.ReadJSON(line)
 	if record.IsDeletion() {
-		return errors.New("the line is a deletion, which only `batch write` applies")
+		return newRowError("the line is a deletion, which only `batch write` applies")
 	}
-	return err
+	if err != nil {
+		return rowError{err}
+	}
+	return nil
 }

@@ -15,12 +15,25 @@ type lineReader struct {
 	buffer []byte
 	// lineCount includes the line of an error.
 	lineCount int
+	// returnedLines are read again before input.
+	returnedLines [][]byte
+}
+
+// returnLines takes back the last lines that were read, which must be copies.
+func (r *lineReader) returnLines(lines ...[]byte) {
+	r.returnedLines = append(lines, r.returnedLines...)
+	r.lineCount -= len(lines)
 }
 
 // readLine returns the next line with its LF, which the last one may lack, or io.EOF. The line is valid until the next call.
 // With errLongRecord, it returns the line's start.
 func (r *lineReader) readLine() ([]byte, error) {
 	r.lineCount++
+	if len(r.returnedLines) > 0 {
+		line := r.returnedLines[0]
+		r.returnedLines = r.returnedLines[1:]
+		return line, nil
+	}
 	line, err := r.input.ReadSlice('\n')
 	if errors.Is(err, bufio.ErrBufferFull) {
 		for r.buffer = append(r.buffer[:0], line...); errors.Is(err, bufio.ErrBufferFull) && len(r.buffer) <= maxRecordSize; {

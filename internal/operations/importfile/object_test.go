@@ -75,7 +75,7 @@ func TestReplacedObjectIsNotTakenForAnEmptyFile(t *testing.T) {
 		_ = store.Put("rows", []byte(`{"key":"a","value":"new"}`), time.Now().Add(time.Minute))
 	}
 	parser, _ := NewParser(Options{Format: rowformat.JSONLines})
-	err := parser.ReadRows(openStoredObject(t, store, []byte(`{"key":"a","value":"old"}`)), func(_, _ []byte, _ int64) error { return nil })
+	_, err := parser.ReadRows("", openStoredObject(t, store, []byte(`{"key":"a","value":"old"}`)), RowHandler{AddRow: func(_, _ []byte, _ int64) error { return nil }})
 	if err == nil || !strings.Contains(err.Error(), "was replaced") {
 		t.Errorf("the error is %v, expected the replacement", err)
 	}

@@ -16,7 +16,8 @@ import (
 )
 
 type parquetColumn struct {
-	name string
+	name   string
+	source columnSource
 	// formatValue is nil for bytes.
 	formatValue valueFormatter
 	values      chunkReader
@@ -29,7 +30,6 @@ type parquetReader struct {
 	remainingCount int64
 	row            int64
 	columns        []parquetColumn
-	isHex          []bool
 }
 
 // openParquet reads file in place if it is regular, and otherwise a copy of content.
@@ -47,7 +47,7 @@ func (p *Parser) openParquet(file *os.File, content io.Reader) (_ recordReader, 
 			return nil, release, cmp.Or(removeErr, copyErr, err)
 		}
 	}
-	records, err := newParquetReader(file, info.Size(), p.columns)
+	records, err := newParquetReader(file, info.Size(), p.fileColumns)
 	return records, release, err
 }
 
@@ -58,7 +58,7 @@ func convertPanic(err *error) {
 	}
 }
 
-func newParquetReader(input io.ReaderAt, size int64, columns []string) (_ *parquetReader, err error) {
+func newParquetReader(input io.ReaderAt, size int64, columns []fileColumn) (_ *parquetReader, err error) {
 	defer convertPanic(&err)
 	file, err := parquet.OpenFile(input, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
 	if err != nil {
@@ -69,17 +69,18 @@ func newParquetReader(input io.ReaderAt, size int64, columns []string) (_ *parqu
 	for index, leaf := range leaves {
 		names[index] = strings.Join(leaf.Path(), ".")
 	}
-	indexes, isHex, err := findColumns(names, columns)
-	r := &parquetReader{file: file, rowGroups: file.Metadata().RowGroups, isHex: isHex}
+	sources, err := findColumns(names, columns)
+	r := &parquetReader{file: file, rowGroups: file.Metadata().RowGroups}
 	// Groups have no physical type.
 	leafElements := slices.DeleteFunc(slices.Clone(file.Metadata().Schema), func(element format.SchemaElement) bool { return !element.Type.Valid })
-	for _, index := range indexes {
+	for _, source := range sources {
+		index := source.fieldIndex
 		leaf := leaves[index]
 		formatValue, isSupported := selectFormatter(leaf.Type(), leafElements[index])
 		if !isSupported || leaf.MaxRepetitionLevel() > 0 {
 			return nil, fmt.Errorf("column %q is a list or has the unsupported type %s; cast it to a string", names[index], formatType(leafElements[index]))
 		}
-		r.columns = append(r.columns, parquetColumn{name: names[index], formatValue: formatValue, values: chunkReader{column: leaf, input: bufio.NewReader(nil)}})
+		r.columns = append(r.columns, parquetColumn{name: names[index], source: source, formatValue: formatValue, values: chunkReader{column: leaf, input: bufio.NewReader(nil)}})
 	}
 	return r, err
 }
@@ -96,6 +97,8 @@ func listLeaves(column *parquet.Column) (leaves []*parquet.Column) {
 }
 
 func (r *parquetReader) getPosition() int64 { return r.row }
+
+func (*parquetReader) getText() []byte { return nil }
 
 func (r *parquetReader) readRecord(record *rowtemplate.Record) (err error) {
 	defer convertPanic(&err)
@@ -114,23 +117,32 @@ func (r *parquetReader) readRecord(record *rowtemplate.Record) (err error) {
 		}
 	}
 	r.remainingCount--
+	// An invalid value fails only its row, so the other columns must advance too.
+	var firstErr error
 	for index := range r.columns {
-		field, err := r.columns[index].readField()
-		if err == nil {
-			err = record.SetEncodedField(index, field, r.isHex[index])
-		}
+		column := &r.columns[index]
+		value, err := column.values.readValue()
 		if err != nil {
-			return fmt.Errorf("column %q: %w", r.columns[index].name, err)
+			return fmt.Errorf("column %q: %w", column.name, err)
+		}
+		if err := column.setField(record, value); err != nil && firstErr == nil {
+			firstErr = newRowError("column %q: %w", column.name, err)
 		}
 	}
-	return nil
+	return firstErr
 }
 
-func (c *parquetColumn) readField() ([]byte, error) {
-	value, err := c.values.readValue()
-	if err != nil || c.formatValue == nil {
-		return value.ByteArray(), err
+func (c *parquetColumn) setField(record *rowtemplate.Record, value parquet.Value) (err error) {
+	if value.IsNull() {
+		record.SetNull(c.source.columnIndex)
+		return nil
+	}
+	if c.formatValue == nil {
+		return c.source.setField(record, value.ByteArray())
 	}
 	c.buffer, err = c.formatValue(c.buffer[:0], value)
-	return c.buffer, err
+	if err != nil {
+		return err
+	}
+	return c.source.setField(record, c.buffer)
 }

@@ -15,8 +15,6 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 )
 
-var errNull = errors.New("the value is null")
-
 // chunkReader reads the values of one column in one row group. The library's page reader returns values that a page
 // lacks: it misreads 33-bit deltas, and fills missing dictionary indexes with zeros.
 type chunkReader struct {
@@ -27,10 +25,10 @@ type chunkReader struct {
 	// size bounds a page's bytes, and remainingCount its values.
 	size, remainingCount int64
 	dictionary           valueList
-	// The current page has values, and then a null if hasNull is set.
+	// values are those of the current page. If it has a null, levels holds the definition levels of its unread rows.
 	values         valueList
 	index          int
-	hasNull        bool
+	levels         []uint32
 	stored, buffer []byte
 }
 
@@ -51,18 +49,24 @@ func (r *chunkReader) openChunk(file *parquet.File, chunk *format.ColumnChunk, r
 	}
 	r.codec, r.size, r.remainingCount = parquet.LookupCompressionCodec(metadata.Codec), min(metadata.TotalCompressedSize, file.Size()), rowCount
 	r.dictionary, r.values, r.index = valueList{}, valueList{}, 0
+	r.levels = nil
 	r.input.Reset(io.NewSectionReader(file, offset, r.size))
 	r.headers = thrift.NewDecoder(new(thrift.CompactProtocol).NewReader(r.input))
 	return nil
 }
 
-// readValue returns a value that is valid until the next call.
+// readValue returns a value that is valid until the next call. A null is the zero value.
 func (r *chunkReader) readValue() (parquet.Value, error) {
-	for r.index == r.values.count {
-		if r.hasNull {
-			return parquet.Value{}, errNull
-		} else if err := r.readPage(); err != nil {
+	for r.index == r.values.count && len(r.levels) == 0 {
+		if err := r.readPage(); err != nil {
 			return parquet.Value{}, fmt.Errorf("cannot decode the page: %w", err)
+		}
+	}
+	if len(r.levels) > 0 {
+		isNull := int(r.levels[0]) != r.column.MaxDefinitionLevel()
+		r.levels = r.levels[1:]
+		if isNull {
+			return parquet.Value{}, nil
 		}
 	}
 	r.index++
@@ -141,7 +145,7 @@ func (r *chunkReader) decodeVersion2(header *format.DataPageHeaderV2, size int) 
 			return err
 		}
 	}
-	if err := r.decodeData(header.Encoding, r.stored[start:end], data, int(header.NumValues)); err != nil || r.hasNull == (header.NumNulls != 0) {
+	if err := r.decodeData(header.Encoding, r.stored[start:end], data, int(header.NumValues)); err != nil || (len(r.levels) > 0) == (header.NumNulls != 0) {
 		return err
 	}
 	return fmt.Errorf("its count of %d nulls contradicts its levels", header.NumNulls)
@@ -152,21 +156,22 @@ func (r *chunkReader) decodeData(encoding format.Encoding, levelData, data []byt
 	if r.remainingCount -= int64(rowCount); rowCount < 0 || r.remainingCount < 0 {
 		return fmt.Errorf("its %d values exceed the row group", rowCount)
 	}
-	valueCount, firstNullIndex := rowCount, rowCount
+	valueCount := rowCount
 	if maxLevel := uint32(r.column.MaxDefinitionLevel()); maxLevel > 0 {
 		levels, err := decodeRuns(levelData, bits.Len32(maxLevel), rowCount, int(maxLevel)+1)
 		if err != nil {
 			return err
 		}
-		for index, level := range levels {
+		for _, level := range levels {
 			if level != maxLevel {
-				valueCount, firstNullIndex = valueCount-1, min(firstNullIndex, index)
+				valueCount--
+				r.levels = levels
 			}
 		}
 	}
-	if firstNullIndex > 0 {
+	if valueCount > 0 {
 		r.values, err = decodeValues(r.column.Type(), encoding, data, valueCount, r.dictionary)
 	}
-	r.values.count, r.index, r.hasNull = firstNullIndex, 0, firstNullIndex < rowCount
+	r.values.count, r.index = valueCount, 0
 	return err
 }

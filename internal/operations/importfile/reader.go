@@ -1,18 +1,19 @@
-// Package importfile reads the rows of an import from CSV, JSON lines and Parquet files.
+// Package importfile reads the rows of an import from CSV, NEM12, JSON lines and Parquet files.
 package importfile
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
 
-	"github.com/klauspost/compress/gzip"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"golang.org/x/text/encoding"
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/rowformat"
@@ -24,8 +25,12 @@ const (
 	bufferSize = 256 << 10
 	// maxRecordSize admits the largest value with every byte escaped as \u00XX.
 	maxRecordSize = 7 * kv.MaxValueSize
-	parquetMagic  = "PAR1"
+	// fileNameColumn is the name of the file, without its directory and extensions.
+	fileNameColumn = "@file"
 )
+
+// NEM12 is the Australian market's format for interval readings. Only import reads it.
+const NEM12 rowformat.Format = "nem12"
 
 // Options says how files become rows.
 type Options struct {
@@ -34,27 +39,70 @@ type Options struct {
 	KeyTemplate, ValueTemplate string
 	// Prefix is required of every key.
 	Prefix []byte
-	// TemporaryDirectory takes the copy of a Parquet file that has no random access.
+	// TemporaryDirectory takes the copy of a Parquet file that has no random access, and the rows of repeated hours.
 	TemporaryDirectory string
+	// TimeZone is that of the times without an offset, or nil.
+	TimeZone *time.Location
+	// RepeatedHour applies to the local times with two instants that the order of a file's rows does not decide.
+	RepeatedHour rowtemplate.Occurrence
+	// Encoding, unless it is nil, is that of a text without a byte-order mark.
+	Encoding encoding.Encoding
+	CSV      CSVOptions
 }
 
-// Parser is immutable.
+// Parser is thread-safe.
 type Parser struct {
-	options    Options
-	columns    []string
-	templates  *rowtemplate.Set
-	key, value *rowtemplate.Template
+	options     Options
+	templates   *rowtemplate.Set
+	key, value  *rowtemplate.Template
+	fileColumns []fileColumn
+	// hasUnconvertedTime is set once a row has had a time with neither an offset nor a zone.
+	hasUnconvertedTime atomic.Bool
+}
+
+func (o Options) hasTemplate() bool { return o.KeyTemplate != "" || o.ValueTemplate != "" }
+
+func (o Options) validate() error {
+	switch {
+	case o.Format != NEM12 && (rowformat.Options{Format: o.Format}).Validate() != nil:
+		return fmt.Errorf("the format is %.40q, expected parquet, csv, jsonl or nem12", o.Format)
+	case o.Format != rowformat.CSV && !o.CSV.isZero():
+		return fmt.Errorf("the options for the header, footer, delimiter and columns need the format csv, not %s", o.Format)
+	case o.Format == rowformat.Parquet && o.Encoding != nil:
+		return errors.New("a Parquet file has no encoding")
+	case o.RepeatedHour != rowtemplate.OccurrenceUnknown && o.TimeZone == nil:
+		return errors.New("--repeated-hour needs --time-zone")
+	}
+	return nil
 }
 
 // NewParser checks the options.
 func NewParser(options Options) (*Parser, error) {
+	externalColumns := []string{fileNameColumn}
+	if options.CSV.FirstInterval > 0 {
+		externalColumns = append(externalColumns, intervalHeadingColumn, intervalNumberColumn, intervalValueColumn)
+	}
 	p := &Parser{options: options}
-	p.templates = rowtemplate.NewSet(rowtemplate.Options{RequiresStrings: options.KeyTemplate == "" && options.ValueTemplate == ""})
+	p.templates = rowtemplate.NewSet(rowtemplate.Options{
+		ExternalColumns: externalColumns, RequiresStrings: !options.hasTemplate(),
+		TimeZone: options.TimeZone, ReportsRepeatedTimes: true,
+	})
 	var keyErr, valueErr error
 	p.key, keyErr = p.parseTemplate(cmp.Or(options.KeyTemplate, "{{key}}"))
 	p.value, valueErr = p.parseTemplate(cmp.Or(options.ValueTemplate, "{{value}}"))
-	p.columns = p.templates.GetColumns()
-	return p, cmp.Or(rowformat.Options{Format: options.Format}.Validate(), keyErr, valueErr)
+	if err := cmp.Or(options.validate(), keyErr, valueErr); err != nil {
+		return nil, err
+	}
+	for index, name := range p.templates.GetColumns() {
+		if !slices.Contains(externalColumns, name) {
+			p.fileColumns = append(p.fileColumns, parseFileColumn(name, index))
+		}
+	}
+	usesZone := options.Format == NEM12 || p.key.HasTimeFilter() || p.value.HasTimeFilter()
+	if p.mayChangeClocks() && !usesZone {
+		return nil, errors.New("--time-zone converts only the columns with the filter `time`, and the templates have none")
+	}
+	return p, nil
 }
 
 func (p *Parser) parseTemplate(text string) (*rowtemplate.Template, error) {
@@ -65,38 +113,20 @@ func (p *Parser) parseTemplate(text string) (*rowtemplate.Template, error) {
 	return template, err
 }
 
-// recordReader reads the parser's columns from one file.
-type recordReader interface {
-	// readRecord sets the fields of record, which are valid until the next call. It returns io.EOF after the last record.
-	readRecord(record *rowtemplate.Record) error
-	// getPosition returns the line or row number of the last record or error.
-	getPosition() int64
+// mayChangeClocks reports whether the options name a place as the zone, and not UTC or an offset.
+func (p *Parser) mayChangeClocks() bool {
+	return p.options.TimeZone != nil && strings.Contains(p.options.TimeZone.String(), "/")
 }
 
-// ReadRows calls visit with each valid row and its line or row number. An error names that position.
-func (p *Parser) ReadRows(input io.Reader, visit func(key, value []byte, position int64) error) error {
-	file, _ := input.(*os.File)
-	content := &failureKeeper{input: input}
-	records, release, err := p.openRecords(file, content)
-	defer release()
-	if err != nil {
-		return cmp.Or(content.failure, err)
-	}
-	builder := p.newRowBuilder()
-	for {
-		err := records.readRecord(builder.record)
-		if err == io.EOF { //nolint:errorlint // A wrapped one is a truncation.
-			return content.failure
-		}
-		if err == nil {
-			err = builder.buildRow()
-		}
-		if err != nil {
-			return fmt.Errorf("%s: %w", p.FormatPosition(records.getPosition()), err)
-		}
-		if err := visit(builder.key, builder.value, records.getPosition()); err != nil {
-			return err
-		}
+// mayHaveLocalKeys reports whether the key template may have copied a time of a clock that goes back.
+func (p *Parser) mayHaveLocalKeys() bool {
+	switch {
+	case p.options.KeyTemplate == "" || p.options.Format == NEM12:
+		return false
+	case p.key.HasTimeFilter():
+		return p.hasUnconvertedTime.Load()
+	default:
+		return p.options.TimeZone == nil || p.mayChangeClocks()
 	}
 }
 
@@ -108,6 +138,98 @@ func (p *Parser) FormatPosition(position int64) string {
 	return fmt.Sprint("line ", position)
 }
 
+// recordReader reads the parser's columns from one file.
+type recordReader interface {
+	// readRecord sets the fields of record, which are valid until the next call. It returns io.EOF after the last
+	// record. It may be called again after errSkipped or a rowError.
+	readRecord(record *rowtemplate.Record) error
+	// getPosition returns the line or row number of the last record or error.
+	getPosition() int64
+	// getText returns that line, if the format has lines.
+	getText() []byte
+}
+
+// errSkipped stands for a part of a table that has no reading, such as a footer.
+var errSkipped = errors.New("the line or field is skipped")
+
+// rowError concerns one row, and leaves no doubt where the next one starts.
+type rowError struct{ error }
+
+func newRowError(format string, arguments ...any) error {
+	return rowError{fmt.Errorf(format, arguments...)}
+}
+
+// RowHandler receives the rows of one file. Positions are line or row numbers. An error ends the reading.
+type RowHandler struct {
+	AddRow func(key, value []byte, position int64) error
+	// RejectRow receives an invalid row, with a cause that names its position. If it is nil, that cause is the error.
+	RejectRow func(position int64, text []byte, cause error) error
+}
+
+// ReadRows passes each row of a file to handler: in order, except that those of repeated hours come last.
+// skippedCount counts the repeated headers, comments, footer lines and blank intervals.
+func (p *Parser) ReadRows(name string, input io.Reader, handler RowHandler) (skippedCount int64, _ error) {
+	file, _ := input.(*os.File)
+	content := &failureKeeper{input: input}
+	records, release, err := p.openRecords(name, file, content)
+	defer release()
+	if err != nil {
+		return 0, cmp.Or(content.failure, err)
+	}
+	reader := &fileReader{rowBuilder: p.newRowBuilder(name), handler: handler}
+	defer reader.repeatedRows.close()
+	for {
+		switch err := records.readRecord(reader.record); {
+		case err == io.EOF && content.failure != nil: //nolint:errorlint // A wrapped one is a truncation.
+			return 0, content.failure
+		case err == io.EOF: //nolint:errorlint // As above.
+			return skippedCount, reader.resolveRepeatedRows()
+		case err == errSkipped: //nolint:errorlint // It is never wrapped.
+			skippedCount++
+		default:
+			if err := reader.handleRecord(records, err); err != nil {
+				return 0, err
+			}
+		}
+	}
+}
+
+// fileReader turns the records of one file into rows.
+type fileReader struct {
+	*rowBuilder
+	handler      RowHandler
+	repeatedRows repeatedRowStore
+}
+
+func (r *fileReader) handleRecord(records recordReader, readErr error) error {
+	if readErr != nil {
+		if _, isRowError := errors.AsType[rowError](readErr); !isRowError {
+			return fmt.Errorf("%s: %w", r.parser.FormatPosition(records.getPosition()), readErr)
+		}
+		return r.rejectRow(records.getPosition(), records.getText(), readErr)
+	}
+	r.record.ClearRepeatedTimes()
+	err := r.buildRow()
+	switch {
+	case r.record.GetRepeatedTimes() != nil:
+		// An invalid value must not take its row out of the order that decides the others.
+		return r.deferRow(records.getPosition(), records.getText())
+	case err != nil:
+		return r.rejectRow(records.getPosition(), records.getText(), err)
+	case r.record.HasUnconvertedTime() && !r.parser.hasUnconvertedTime.Load():
+		r.parser.hasUnconvertedTime.Store(true)
+	}
+	return r.handler.AddRow(r.key, r.value, records.getPosition())
+}
+
+func (r *fileReader) rejectRow(position int64, text []byte, cause error) error {
+	cause = fmt.Errorf("%s: %w", r.parser.FormatPosition(position), cause)
+	if r.handler.RejectRow == nil {
+		return cause
+	}
+	return r.handler.RejectRow(position, text, cause)
+}
+
 // rowBuilder holds the last row of one file.
 type rowBuilder struct {
 	parser     *Parser
@@ -115,8 +237,11 @@ type rowBuilder struct {
 	key, value []byte
 }
 
-func (p *Parser) newRowBuilder() *rowBuilder {
-	return &rowBuilder{parser: p, record: p.templates.NewRecord()}
+func (p *Parser) newRowBuilder(fileName string) *rowBuilder {
+	b := &rowBuilder{parser: p, record: p.templates.NewRecord()}
+	baseName := strings.TrimSuffix(path.Base(fileName), ".gz")
+	b.record.SetField(p.templates.FindColumn(fileNameColumn), []byte(strings.TrimSuffix(baseName, path.Ext(baseName))))
+	return b
 }
 
 // buildRow fails unless the record makes a valid row.
@@ -128,71 +253,4 @@ func (b *rowBuilder) buildRow() (err error) {
 		return err
 	}
 	return importapi.CheckRow(b.parser.options.Prefix, b.key, b.value)
-}
-
-// openRecords returns a release function also with an error. file is nil, or the source of input.
-func (p *Parser) openRecords(file *os.File, input *failureKeeper) (_ recordReader, release func(), err error) {
-	buffered, release := bufio.NewReaderSize(input, bufferSize), func() {}
-	if start, _ := buffered.Peek(2); string(start) == "\x1f\x8b" {
-		decompressed, err := gzip.NewReader(buffered)
-		if err != nil {
-			return nil, release, err
-		}
-		file, buffered = nil, bufio.NewReaderSize(&failureKeeper{input: decompressed}, bufferSize)
-	}
-	start, err := buffered.Peek(len(parquetMagic))
-	if err != nil && err != io.EOF { //nolint:errorlint // A wrapped one is a truncation.
-		return nil, release, err
-	}
-	if isParquet := string(start) == parquetMagic; isParquet != (p.options.Format == rowformat.Parquet) {
-		return nil, release, fmt.Errorf("the format is %s, but the file starts with %q; Parquet, and only it, starts with %q", p.options.Format, start, parquetMagic)
-	} else if isParquet {
-		return p.openParquet(file, buffered)
-	}
-	decoder := unicode.BOMOverride(transform.Nop)
-	if bytes.HasPrefix(start, []byte("\xff\xfe")) || bytes.HasPrefix(start, []byte("\xfe\xff")) {
-		decoder = transform.Chain(decoder, replacementRefuser{})
-	}
-	text := bufio.NewReaderSize(transform.NewReader(buffered, decoder), bufferSize)
-	hasTemplate := p.options.ValueTemplate != "" || p.options.KeyTemplate != ""
-	if p.options.Format == rowformat.JSONLines {
-		return &jsonReader{lines: lineReader{input: text}}, release, nil
-	}
-	records, err := newCSVReader(text, p.columns, hasTemplate, p.newRowBuilder())
-	return records, release, err
-}
-
-// replacementRefuser fails at the U+FFFD that a decoder has put for invalid UTF-16.
-type replacementRefuser struct{ transform.NopResetter }
-
-func (replacementRefuser) Transform(output, input []byte, isAtEOF bool) (_, _ int, _ error) {
-	valid, _, isFound := bytes.Cut(input, []byte("\ufffd"))
-	outputCount, inputCount, err := transform.Nop.Transform(output, valid, isAtEOF)
-	if err == nil && isFound {
-		err = errors.New("the UTF-16 text is truncated or invalid")
-	}
-	return outputCount, inputCount, err
-}
-
-// errAmbiguous marks a header that is found, but has a column twice.
-var errAmbiguous = errors.New("the columns are ambiguous")
-
-// findColumns returns the index of each of columns in names.
-func findColumns(names, columns []string) (indexes []int, isHex []bool, _ error) {
-	var ambiguity error
-	for _, column := range columns {
-		found, isFoundHex := -1, false
-		for index, name := range names {
-			if isMatch, isNameHex := rowtemplate.MatchColumn([]byte(name), column); isMatch && found >= 0 {
-				ambiguity = fmt.Errorf("%w: both %q and %q supply %q", errAmbiguous, names[found], name, column)
-			} else if isMatch {
-				found, isFoundHex = index, isNameHex
-			}
-		}
-		if found < 0 {
-			return nil, nil, fmt.Errorf("the columns %.60q lack %q", names[:min(len(names), 20)], column)
-		}
-		indexes, isHex = append(indexes, found), append(isHex, isFoundHex)
-	}
-	return indexes, isHex, ambiguity
 }

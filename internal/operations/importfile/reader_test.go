@@ -27,10 +27,10 @@ var formats = []rowformat.Format{rowformat.CSV, rowformat.JSONLines, rowformat.P
 func readAll(options Options, content string) (rows []string, _ error) {
 	parser, err := NewParser(options)
 	if err == nil {
-		err = parser.ReadRows(strings.NewReader(content), func(key, value []byte, _ int64) error {
+		_, err = parser.ReadRows("in/meter-7.csv.gz", strings.NewReader(content), RowHandler{AddRow: func(key, value []byte, _ int64) error {
 			rows = append(rows, string(key), string(value))
 			return nil
-		})
+		}})
 	}
 	return rows, err
 }
@@ -147,7 +147,7 @@ func TestReadErrorAtAnyOffsetFailsTheFile(t *testing.T) {
 		for _, content := range []string{output.String(), compressText(output.String())} {
 			for size := range len(content) + 1 {
 				input := io.MultiReader(iotest.HalfReader(strings.NewReader(content[:size])), &singleFailureReader{failure})
-				if err := parser.ReadRows(input, func(_, _ []byte, _ int64) error { return nil }); !errors.Is(err, failure) {
+				if _, err := parser.ReadRows("", input, RowHandler{AddRow: func(_, _ []byte, _ int64) error { return nil }}); !errors.Is(err, failure) {
 					t.Fatalf("a failure after %d bytes of %q gives the error %v", size, content, err)
 				}
 			}
@@ -189,7 +189,6 @@ func TestBadInputNamesLineAndCause(t *testing.T) {
 		{jsonOptions, "\nkey,value", "line 2: the record starts with"},
 		{jsonOptions, `{"key":"a"}`, `line 1: the object lacks "value"`},
 		{jsonOptions, `{"key":"a","value":"","delete":true}`, "is a deletion"},
-		{Options{Format: rowformat.CSV, KeyTemplate: "m/{{key}}"}, "key,value\na,1\nkey,value\n", "line 3: the row repeats the header"},
 		{Options{Format: rowformat.CSV, ValueTemplate: "{{key}}"}, "\xff\xfek\x00e\x00y\x00\n\x00a", "UTF-16 text is truncated"},
 		{jsonOptions, `{"key":"a","value":1}`, "expected a string"},
 		{jsonOptions, `{"key":"a","key_hex":"61","value":""}`, "two members"},
@@ -227,7 +226,7 @@ func TestTemplatesFormatParquetTypes(t *testing.T) {
 		ValueTemplate: `{"note":{{note|trim|json}},"kwh":{{energy}},"v":{{ volts | number }}}`,
 	}, output.String())
 	expected := []string{"m/00000042/20250131/233000", `{"note":"a \"b\"","kwh":-0.025,"v":230.1}`}
-	if !slices.Equal(rows, expected) || err == nil || !strings.Contains(err.Error(), `row 2: column "Note": the value is null`) {
+	if !slices.Equal(rows, expected) || err == nil || !strings.Contains(err.Error(), `row 2: "note" is null`) {
 		t.Errorf("the rows are %q and the error is %v, expected %q and then a null", rows, err, expected)
 	}
 }
@@ -280,8 +279,8 @@ func TestDuplicateKeyNamesBothRows(t *testing.T) {
 	}
 	defer sorter.Close()
 	stager := Stager{Parser: parser, Sorter: sorter, MemoryLimit: 1 << 20}
-	_, err = stager.StageFiles(context.Background(), []File{newFile("first", "b,1\na,1\n"), newFile("second", "a,1\nc,1\na,2\n")})
-	if err == nil || !strings.HasSuffix(err.Error(), "first, line 3 and second, line 4") {
+	_, _, err = stager.StageFiles(context.Background(), []File{newFile("first", "b,1\na,1\n"), newFile("second", "a,1\nc,1\na,2\n")})
+	if err == nil || !strings.Contains(err.Error(), "first, line 3 and second, line 4\n") {
 		t.Errorf("the error is %v, expected both positions", err)
 	}
 }

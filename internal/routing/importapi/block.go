@@ -19,6 +19,9 @@ const (
 	maxBlockSize = BlockSize + kv.MaxKeySize + kv.MaxValueSize + 3*binary.MaxVarintLen32
 )
 
+// EmptyInputID is the Input.ID of no rows.
+const EmptyInputID = 2
+
 // The options are valid, so the constructors cannot fail.
 var (
 	getEncoder = sync.OnceValue(func() *zstd.Encoder {

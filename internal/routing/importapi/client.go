@@ -49,6 +49,10 @@ type Options struct {
 	ReplacesUnfinishedRun bool
 	// WriteTime is the time from which retention counts. It is required under a retention rule.
 	WriteTime time.Time
+	// KeepsOpen leaves the import open after the run, for further runs.
+	KeepsOpen bool
+	// Comparison, if set, receives the count of the rows that existing or deleted keys hide.
+	Comparison *Comparison
 	// ReportProgress, if set, receives the number of rows that are loaded, which is approximate until the last call.
 	ReportProgress func(rowCount int64)
 
@@ -67,7 +71,8 @@ func (c Client) checkCanceled() error {
 	return c.CheckCanceled()
 }
 
-// RunImport begins an import if necessary, loads the parts of input that are missing, and ends it.
+// RunImport begins an import if necessary, loads the parts of input that are missing, and ends it unless
+// options.KeepsOpen is set.
 func (c Client) RunImport(options Options, input Input) error {
 	span := GetSpan(options.Prefix)
 	if count := len(input.Blocks); count > 0 && !span.ContainsSpan(input.Blocks[0].Span.Enclose(input.Blocks[count-1].Span)) {
@@ -82,9 +87,10 @@ func (c Client) RunImport(options Options, input Input) error {
 	if kv.GetStatus(err) == kv.StatusInvalid {
 		return AddAbortError(err, c.CancelRun(options))
 	} else if err == nil && record.IsActive() {
-		err = c.finishImport(record, input, c.loadInput(record.ID, options, input, &status))
+		loadErr := c.loadInput(record.ID, options, input, &status)
+		record, err = c.finishRun(record, input, options.KeepsOpen, loadErr)
 	}
-	if err != nil {
+	if err != nil || record.IsActive() {
 		return err
 	}
 	return c.releaseHolds(record)
@@ -92,13 +98,17 @@ func (c Client) RunImport(options Options, input Input) error {
 
 // loadInput ends with an upload, since a recovery point must not hold a row without the earlier write or tombstone that hides it.
 func (c Client) loadInput(id uint64, options Options, input Input, status *Status) error {
-	if len(input.Blocks) == 0 {
-		return nil
+	loads := planLoads(input, status)
+	comparesRows := options.Comparison != nil && status.comparesRows
+	if comparesRows {
+		// The rows that an interrupted run has loaded count as existing keys.
+		loadedSpans := status.span.ListGaps(status.ListUnloadedSpans(input.ID, status.span))
+		loads = append(loads, planComparisons(input, status, loadedSpans)...)
 	}
-	span := input.Blocks[0].Span.Enclose(input.Blocks[len(input.Blocks)-1].Span)
-	if err := c.runLoads(id, options, input, planLoads(input, status, status.span)); err != nil {
+	if err := c.runLoads(id, options, input, loads, comparesRows); err != nil || len(input.Blocks) == 0 {
 		return err
 	}
+	span := input.Blocks[0].Span.Enclose(input.Blocks[len(input.Blocks)-1].Span)
 	_, err := walkRanges(c, UploadRange, SpanRequest{span, id}, span)
 	return err
 }
@@ -107,17 +117,23 @@ func (c Client) loadInput(id uint64, options Options, input Input, status *Statu
 type load struct {
 	span       keyspace.Span
 	first, end int
+	// isOnlyCompared is set if the rows are loaded already, or must not be.
+	isOnlyCompared bool
 }
 
 // planLoads covers the rows that are not loaded, with spans that each lie in one range.
-func planLoads(input Input, status *Status, span keyspace.Span) (loads []load) {
+func planLoads(input Input, status *Status) []load {
+	return divideSpans(input, status, status.ListUnloadedSpans(input.ID, status.span))
+}
+
+func divideSpans(input Input, status *Status, spans []keyspace.Span) (loads []load) {
 	var boundaries []keyspace.Key
 	for _, rangeSpan := range status.RangeSpans {
 		boundaries = append(boundaries, rangeSpan.Start)
 	}
 	slices.Sort(boundaries)
 	blocks := input.Blocks
-	for _, rest := range status.ListUnloadedSpans(input.ID, span) {
+	for _, rest := range spans {
 		for isCovered := false; !isCovered; {
 			next := load{span: rest}
 			if index := sort.Search(len(boundaries), func(i int) bool { return boundaries[i] > rest.Start }); index < len(boundaries) {
@@ -141,7 +157,7 @@ func planLoads(input Input, status *Status, span keyspace.Span) (loads []load) {
 	return loads
 }
 
-func (c Client) runLoads(id uint64, options Options, input Input, loads []load) error {
+func (c Client) runLoads(id uint64, options Options, input Input, loads []load, comparesRows bool) error {
 	// A block counts as loaded once no load needs it.
 	pendingCounts, loadedCount := make([]int, len(input.Blocks)), int64(0)
 	for _, l := range loads {
@@ -157,11 +173,14 @@ func (c Client) runLoads(id uint64, options Options, input Input, loads []load) 
 	scheduler := c.Router.GetScheduler()
 	mutex := sched.NewMutex(scheduler)
 	var firstErr error
-	return sched.RunParallel(scheduler, len(loads), loadConcurrency, func(index int) error {
+	var totalHidden HiddenRows
+	err := sched.RunParallel(scheduler, len(loads), loadConcurrency, func(index int) error {
 		mutex.Lock()
 		l, err := loads[index], firstErr
-		if mutex.Unlock(); err == nil {
-			err = c.sendLoad(id, options, input, l)
+		mutex.Unlock()
+		var hidden HiddenRows
+		if err == nil {
+			hidden, err = c.sendLoad(id, options, input, l, comparesRows)
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -169,6 +188,7 @@ func (c Client) runLoads(id uint64, options Options, input Input, loads []load) 
 			firstErr = err
 			return err
 		}
+		totalHidden.AddRows(hidden)
 		for block := l.first; block < l.end; block++ {
 			if pendingCounts[block]--; pendingCounts[block] == 0 {
 				loadedCount += int64(input.Blocks[block].RowCount)
@@ -179,20 +199,30 @@ func (c Client) runLoads(id uint64, options Options, input Input, loads []load) 
 		}
 		return nil
 	})
+	if comparesRows {
+		*options.Comparison = Comparison{HiddenRows: totalHidden, IsComplete: err == nil}
+	}
+	return err
 }
 
-func (c Client) sendLoad(id uint64, options Options, input Input, l load) error {
+func (c Client) sendLoad(id uint64, options Options, input Input, l load, comparesRows bool) (hidden HiddenRows, err error) {
 	if err := c.checkCanceled(); err != nil {
-		return err
+		return hidden, err
 	}
 	request := LoadRequest{Span: l.span, ID: id, InputID: input.ID, WriteTime: max(options.WriteTime.Unix(), 0)}
 	for index := l.first; index < l.end; index++ {
 		block, err := input.ReadBlock(index)
 		if err != nil {
-			return err
+			return hidden, err
 		}
 		request.Blocks = append(request.Blocks, block)
 	}
-	_, err := walkRanges(c, LoadRows, request, l.span)
-	return err
+	// A load that is retried may find its own rows, so only a separate call before it can count.
+	if comparesRows {
+		hidden, err = c.compareLoad(input, l, request.Blocks)
+	}
+	if err == nil && !l.isOnlyCompared {
+		_, err = walkRanges(c, LoadRows, request, l.span)
+	}
+	return hidden, err
 }

@@ -21,6 +21,8 @@ var (
 		"import.load_rows", kv.ForSpanAdmin, kv.AuditName, kv.FenceByField("ID"), kv.MetadataMemory)
 	EndRange = kv.NewCommand[SpanRequest, RangeStatus](
 		"import.end_range", kv.ForSpanAdmin, kv.AuditName, kv.FenceByField("ID"), kv.MetadataMemory)
+	// CompareRows needs cluster version 6, and is routed by the start of its span.
+	CompareRows = kv.NewQuery[CompareRequest, CompareResponse]("import.compare_rows", kv.ForSpanAdmin, kv.MetadataMemory)
 )
 
 // The methods of the system range. ChangeRecord returns the new sequence, and fails with
@@ -94,6 +96,8 @@ type RangeStatus struct {
 	EndedID uint64 `cbor:"5,keyasint,omitempty"`
 	// StoresRecords is always set. Without it, a client of release 0.5 would store no record.
 	StoresRecords bool `cbor:"6,keyasint,omitempty"`
+	// ComparesRows is set if the leader knows that every node serves CompareRows.
+	ComparesRows bool `cbor:"7,keyasint,omitempty"`
 }
 
 // GetSpan implements rangewalk.Response.

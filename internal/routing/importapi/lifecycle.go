@@ -2,7 +2,6 @@ package importapi
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -17,7 +16,7 @@ import (
 // NewDeletedKeysError refuses to begin an import.
 func NewDeletedKeysError(span keyspace.Span) error {
 	return kv.NewError(kv.StatusInvalid, "keys in %.200s may have been deleted, and the import could revive them. "+
-		"To import safely, run `import begin` before any deletion, and pass all files to one `import run`, since a successful run ends the import. "+
+		"To import safely, run `import begin` before any deletion, and add --keep-open to each `import run` but the last, since a successful run ends the import. "+
 		"Otherwise remove the rows of erased keys from the files, and add --allow-deleted-keys, which can revive every erased key that they still have", span)
 }
 
@@ -215,41 +214,10 @@ func newEndedError(record importmeta.Record) error {
 	if record.Phase == importmeta.PhaseFinished && record.InputID == 0 {
 		cause = "has been ended by a client of release 0.4"
 	} else if record.Phase == importmeta.PhaseFinished {
-		cause = "has been finished by a run with other rows"
+		cause = "has been finished by `import finish`, or by a run with other rows"
 	}
 	return kv.NewError(kv.StatusFailed, "the import of prefix %.80q %s, so rows of this command are missing. "+
 		"A repeat begins a new import, in which --allow-deleted-keys also revives the keys that were erased during this one", record.Prefix, cause)
-}
-
-// finishImport ends the record of a run that has sent its rows. If loadErr is set, it returns that error or its cause.
-func (c Client) finishImport(record importmeta.Record, input Input, loadErr error) error {
-	if loadErr != nil && kv.GetStatus(loadErr) != kv.StatusFailed {
-		return loadErr
-	}
-	for {
-		status, err := c.getConsistentStatus(record.Prefix)
-		if err != nil {
-			return errors.Join(loadErr, err)
-		}
-		// An import without a record can only be judged by its holds.
-		current, unheld := cmp.Or(status.findRecord(record.ID), record), status.listUnheldSpans(record)
-		switch {
-		case current.Phase == importmeta.PhaseFinished && current.InputID == input.ID:
-			return nil
-		case !current.IsActive():
-			return newEndedError(current)
-		case len(unheld) > 0:
-			return newFailureError(kv.StatusFailed, record.Prefix, unheld[0])
-		case loadErr != nil:
-			return loadErr
-		case current.InputID != input.ID && !current.IsInherited || len(planLoads(input, &status, status.span)) > 0:
-			return kv.NewError(kv.StatusFailed, "a run with other rows has loaded the import of prefix %.80q too, so rows of this command may be missing", record.Prefix)
-		}
-		current.Phase, current.InputID, current.RecoverySequence = importmeta.PhaseFinished, input.ID, status.recoverySequence
-		if err := c.storeRecord(&status, current); !isSuperseded(err) {
-			return err
-		}
-	}
 }
 
 // AbortImport ends the import of exactly prefix, and reports whether one was open. The rows that it has loaded stay.

@@ -19,6 +19,8 @@ type Status struct {
 	HasRetention  bool
 	ForgottenSpan *keyspace.Span
 	endedIDs      []uint64
+	// comparesRows is set from cluster version 6 on.
+	comparesRows bool
 
 	span keyspace.Span
 	// records was read after the holds, and sequence and recoverySequence before them.
@@ -33,6 +35,7 @@ func walkRanges[Request any](c Client, method kv.Method[Request, RangeStatus], r
 		status.RangeSpans, status.Holds = append(status.RangeSpans, response.Span), append(status.Holds, response.Holds...)
 		status.HasRetention = status.HasRetention || response.HasRetention
 		status.ForgottenSpan = cmp.Or(status.ForgottenSpan, response.ForgottenSpan)
+		status.comparesRows = status.comparesRows || response.ComparesRows
 		status.endedIDs = append(status.endedIDs, response.EndedID)
 	})
 	return status, err

@@ -19,7 +19,18 @@ import (
 // DefaultMemoryLimit is for the rows that wait to be sorted.
 const DefaultMemoryLimit = 256 << 20
 
-// DuplicateError reports two rows with one key and different values. Equal rows count as one.
+// DuplicateRule decides between rows with one key.
+type DuplicateRule uint8
+
+// Rows are ordered by the source of their Writer, and then as they were added.
+const (
+	// RequireEqual counts equal rows as one, and fails with a *DuplicateError otherwise.
+	RequireEqual DuplicateRule = iota
+	KeepFirst
+	KeepLast
+)
+
+// DuplicateError reports two rows with one key and different values.
 type DuplicateError struct{ Key string }
 
 func (e *DuplicateError) Error() string {
@@ -36,12 +47,22 @@ type storedBlock struct {
 // run is a non-empty list of blocks in key order.
 type run []storedBlock
 
+type sourceRun struct {
+	blocks      run
+	sourceIndex int
+}
+
 // Sorter collects the rows of several Writers. It is thread-safe.
 type Sorter struct {
+	// Duplicates and CheckDuplicate are set before the first Writer is created.
+	Duplicates DuplicateRule
+	// CheckDuplicate, unless it is nil, is called for each row with the key of another, and may fail the sort.
+	CheckDuplicate func(key []byte) error
+
 	file  *os.File
 	size  atomic.Int64
 	mutex sync.Mutex
-	runs  []run
+	runs  []sourceRun
 }
 
 // NewSorter creates a file without a name in directory, so that not even a kill leaves it behind. "" is the system's temporary directory.
@@ -65,24 +86,39 @@ func (s *Sorter) readBlock(block *storedBlock) ([]byte, error) {
 	return data, err
 }
 
-// Finish follows the Flush of every Writer. The result is valid until Close. checkCanceled is called for each merged block.
-func (s *Sorter) Finish(checkCanceled func() error) (importapi.Input, error) {
-	slices.SortFunc(s.runs, func(a, b run) int { return cmp.Compare(a[0].Span.Start, b[0].Span.Start) })
-	var runs []run
+// joinRuns concatenates the runs that need no merge. If the order of rows matters, the result keeps it.
+func (s *Sorter) joinRuns() (runs []run) {
+	compareStarts := func(a, b sourceRun) int { return cmp.Compare(a.blocks[0].Span.Start, b.blocks[0].Span.Start) }
+	if s.Duplicates == RequireEqual {
+		slices.SortFunc(s.runs, compareStarts)
+	} else {
+		slices.SortStableFunc(s.runs, func(a, b sourceRun) int { return cmp.Compare(a.sourceIndex, b.sourceIndex) })
+	}
 	for _, next := range s.runs {
-		if last := len(runs) - 1; last >= 0 && runs[last][len(runs[last])-1].Span.End <= next[0].Span.Start {
-			runs[last] = append(runs[last], next...)
+		last := len(runs) - 1
+		if last >= 0 && runs[last][len(runs[last])-1].Span.End <= next.blocks[0].Span.Start {
+			runs[last] = append(runs[last], next.blocks...)
 		} else {
-			runs = append(runs, next)
+			runs = append(runs, next.blocks)
 		}
 	}
+	return runs
+}
+
+// Finish follows the Flush of every Writer. The result is valid until Close. checkCanceled is called for each merged block.
+func (s *Sorter) Finish(checkCanceled func() error) (importapi.Input, error) {
+	runs := s.joinRuns()
 	for len(runs) > 1 {
-		count := min(len(runs), maxMergedRunCount)
-		merged, err := s.mergeRuns(runs[:count], checkCanceled)
-		if err != nil {
-			return importapi.Input{}, err
+		// Only neighbours are merged, which keeps the order of rows with one key.
+		var mergedRuns []run
+		for neighbours := range slices.Chunk(runs, maxMergedRunCount) {
+			merged, err := s.mergeRuns(neighbours, checkCanceled)
+			if err != nil {
+				return importapi.Input{}, err
+			}
+			mergedRuns = append(mergedRuns, merged)
 		}
-		runs = append(runs[count:], merged)
+		runs = mergedRuns
 	}
 	blocks, rowHashSum := slices.Concat(runs...), uint64(0)
 	input := importapi.Input{ReadBlock: func(index int) ([]byte, error) { return s.readBlock(&blocks[index]) }}
@@ -90,15 +126,16 @@ func (s *Sorter) Finish(checkCanceled func() error) (importapi.Input, error) {
 		input.Blocks = append(input.Blocks, block.BlockInfo)
 		rowHashSum += block.rowHashSum
 	}
-	input.ID = max(rowHashSum<<1, 2)
+	input.ID = max(rowHashSum<<1, importapi.EmptyInputID)
 	return input, nil
 }
 
 // runWriter stores ascending rows.
 type runWriter struct {
-	sorter             *Sorter
-	block              importapi.BlockWriter
-	blocks             run
+	sorter *Sorter
+	block  importapi.BlockWriter
+	blocks run
+	// The last row is not in block, since a later one may replace its value. No key is empty.
 	lastKey, lastValue []byte
 	rowHashSum         uint64
 }
@@ -106,13 +143,35 @@ type runWriter struct {
 // addRow takes a key that does not precede the last.
 func (w *runWriter) addRow(key, value []byte) error {
 	if bytes.Equal(key, w.lastKey) {
-		if !bytes.Equal(value, w.lastValue) {
-			return &DuplicateError{string(key)}
+		return w.addDuplicate(value)
+	}
+	err := w.writeLastRow()
+	w.lastKey = append(w.lastKey[:0], key...)
+	w.lastValue = append(w.lastValue[:0], value...)
+	return err
+}
+
+func (w *runWriter) addDuplicate(value []byte) error {
+	if w.sorter.CheckDuplicate != nil {
+		if err := w.sorter.CheckDuplicate(w.lastKey); err != nil {
+			return err
 		}
+	}
+	if w.sorter.Duplicates == RequireEqual && !bytes.Equal(value, w.lastValue) {
+		return &DuplicateError{string(w.lastKey)}
+	}
+	if w.sorter.Duplicates == KeepLast {
+		w.lastValue = append(w.lastValue[:0], value...)
+	}
+	return nil
+}
+
+func (w *runWriter) writeLastRow() error {
+	if len(w.lastKey) == 0 {
 		return nil
 	}
-	w.rowHashSum += xxh3.HashSeed(value, xxh3.Hash(key))
-	if w.lastKey, w.lastValue = append(w.lastKey[:0], key...), append(w.lastValue[:0], value...); w.block.AddRow(key, value) {
+	w.rowHashSum += xxh3.HashSeed(w.lastValue, xxh3.Hash(w.lastKey))
+	if isFull := w.block.AddRow(w.lastKey, w.lastValue); isFull {
 		return w.storeBlock()
 	}
 	return nil
@@ -130,7 +189,8 @@ func (w *runWriter) storeBlock() error {
 
 // finishRun returns nil if the run has no row.
 func (w *runWriter) finishRun() (finished run, err error) {
-	if !w.block.IsEmpty() {
+	err = w.writeLastRow()
+	if err == nil && !w.block.IsEmpty() {
 		err = w.storeBlock()
 	}
 	finished, w.blocks, w.lastKey = w.blocks, nil, w.lastKey[:0]

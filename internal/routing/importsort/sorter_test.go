@@ -93,3 +93,40 @@ func TestInputIDDependsOnlyOnRows(t *testing.T) {
 		t.Error("rows with exchanged values have the same ID")
 	}
 }
+
+func TestDuplicateRuleKeepsTheFirstOrLastRowOfAllSources(t *testing.T) {
+	for _, rule := range []DuplicateRule{KeepFirst, KeepLast} {
+		sorter, err := NewSorter(t.TempDir())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer sorter.Close()
+		sorter.Duplicates = rule
+		random, values := rand.New(rand.NewPCG(3, 4)), map[string][]string{}
+		// The sources finish in reverse order, with more runs than one merge takes.
+		for sourceIndex := 2; sourceIndex >= 0; sourceIndex-- {
+			writer := sorter.NewWriter(2 << 10)
+			writer.SourceIndex = sourceIndex
+			for rowIndex := range 2000 {
+				key, value := fmt.Sprint("m/", random.IntN(1500)), fmt.Sprintf("%d/%04d", sourceIndex, rowIndex)
+				values[key] = append(values[key], value)
+				err = errors.Join(err, writer.AddRow([]byte(key), []byte(value)))
+			}
+			err = errors.Join(err, writer.Flush())
+		}
+		input, finishErr := sorter.Finish(t.Context().Err)
+		if err != nil || finishErr != nil || input.CountRows() != int64(len(values)) {
+			t.Fatalf("%d rows remain of %d keys, with the errors %v and %v", input.CountRows(), len(values), err, finishErr)
+		}
+		for reader := importapi.NewRowReader(len(input.Blocks), input.ReadBlock); reader.Next(); {
+			key, value, _ := reader.GetEntry()
+			expected := slices.Min(values[string(key)])
+			if rule == KeepLast {
+				expected = slices.Max(values[string(key)])
+			}
+			if string(value) != expected {
+				t.Fatalf("rule %d gives key %q the value %q, expected %q", rule, key, value, expected)
+			}
+		}
+	}
+}

@@ -18,6 +18,9 @@ const bufferedRowSize = 32
 
 // Writer takes valid rows in any order. Ascending ones go straight to the file. It is not thread-safe.
 type Writer struct {
+	// SourceIndex orders the rows of different Writers. It may change after each Flush.
+	SourceIndex int
+
 	output      runWriter
 	memoryLimit int
 	data        []byte
@@ -63,7 +66,7 @@ func (w *Writer) sortRows() {
 		if a.digest != b.digest {
 			return cmp.Or(cmp.Compare(a.digest[0], b.digest[0]), cmp.Compare(a.digest[1], b.digest[1]))
 		}
-		return bytes.Compare(w.getKey(&a), w.getKey(&b))
+		return cmp.Or(bytes.Compare(w.getKey(&a), w.getKey(&b)), cmp.Compare(a.offset, b.offset))
 	})
 }
 
@@ -87,7 +90,7 @@ func (w *Writer) finishRun() error {
 	if s := w.output.sorter; len(finished) > 0 {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.runs = append(s.runs, finished)
+		s.runs = append(s.runs, sourceRun{finished, w.SourceIndex})
 	}
 	return err
 }

@@ -17,7 +17,7 @@ var fuzzedMethods = strings.Fields(`
 	gc.advance_epoch gc.get_manifest gc.repair_objects gc.run_collection gc.select_released_files node.await_frozen node.evict_span node.flush_range node.get_routes node.get_status
 	node.initialize node.install_snapshot node.read_snapshot range.change_replicas range.describe range.merge range.repair_replica range.set_frozen
 	range.split range.transfer_leadership tiering.compact_range tiering.rebuild_reference tiering.reclaim_objects tiering.tier_range
-	import.begin_range import.describe_range import.end_range import.load_rows import.upload_range upgrade.commit_version upgrade.get_versions upgrade.mark_directory
+	import.begin_range import.compare_rows import.describe_range import.end_range import.load_rows import.upload_range upgrade.commit_version upgrade.get_versions upgrade.mark_directory
 	backup.copy_object backup.copy_with_kms_key node.read_clock retention.change_rules retention.get_rules retention.preview_range tiering.has_protected_job
 	ownership.restart_takeover ownership.describe_member ownership.get_status ownership.renew_token verify.check_range verify.get_digest
 	ownership.accept_bucket ownership.change_bucket ownership.get_endpoint ownership.get_endpoint_vote
