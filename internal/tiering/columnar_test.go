@@ -4,9 +4,11 @@ import (
 	"testing"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 )
+
+// columnarTableVersion is the oldest format with columnar blocks. Release 0.5 reads it.
+const columnarTableVersion = 3
 
 func TestCompactionWritesColumnarBlocks(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
@@ -19,8 +21,8 @@ func TestCompactionWritesColumnarBlocks(t *testing.T) {
 			for reference := range c.GetManifest().ListReferences() {
 				if stored := &reference.Table; stored.ObjectSize == object.Size {
 					root, err := c.Bucket.Get(object.Name, stored.Offset+stored.Info.GetRoot().Offset, 1, c.GetDeadline())
-					if c.RequireNoError(err); root[0] != version.Table {
-						t.Errorf("the table has version %d, expected %d", root[0], version.Table)
+					if c.RequireNoError(err); root[0] != columnarTableVersion {
+						t.Errorf("the table has version %d, expected %d", root[0], columnarTableVersion)
 					}
 				}
 			}

@@ -36,7 +36,7 @@ const (
 	Log             = 1
 	Checkpoint      = 1
 	Deduplication   = 1
-	Table           = 3
+	Table           = 4
 	Cache           = 1
 	Backup          = Cluster
 	Overflow        = 1

@@ -105,7 +105,7 @@ func Open(options Options, records map[string][]byte, peerOptions peer.Options) 
 		m.engine, versions, err = engine.OpenStore(engine.Options{
 			FS: m.FS, Directory: TableDirectory, Scheduler: m.Scheduler, Metrics: m.Metrics, Logger: m.Logger,
 			MetadataCacheBytes: m.MemoryLimit / 16, MemoryBudget: m.MemoryBudget, BlockSize: m.Tuning.HotBlockSize, Overflow: m.Overflow,
-			Version1Share: m.Tuning.Version1Share, MaxOpenFiles: m.MaxOpenTableFiles,
+			Version1Share: m.Tuning.Version1Share, MaxOpenFiles: m.MaxOpenTableFiles, ActiveVersion: m.ActiveVersion,
 		}, append(hotLists, copyLists...))
 		if err != nil {
 			return nil, nil, fmt.Errorf("open the hot tables: %w", err)

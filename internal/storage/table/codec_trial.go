@@ -32,6 +32,7 @@ type valueClass struct {
 	failureCount, skipBytes int
 	// prefersZstd is set if zstd has gained enough over CompressionFast to replace it.
 	prefersZstd bool
+	packed      packedTrial
 }
 
 // codecTrial holds the staged entries and the scratch space of a trial. Its classes outlast a table.

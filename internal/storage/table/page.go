@@ -8,7 +8,10 @@ import (
 )
 
 const (
+	// formatVersion is that of the pages that need version.Cluster6: those of a table with a packed block.
 	formatVersion = version.Table
+	// columnarFormatVersion is that of the other pages of a table that can have columnar blocks.
+	columnarFormatVersion = 3
 	// rowFormatVersion is that of a table that cannot have columnar blocks.
 	rowFormatVersion = 2
 )
@@ -39,7 +42,7 @@ type indexPage struct {
 func (p *indexPage) parsePage(info *Info, data []byte) error {
 	reader := codec.NewReader(data)
 	found, flags := reader.ReadUint8(), reader.ReadUint8()
-	if found != formatVersion && found != rowFormatVersion && reader.GetError() == nil {
+	if (found < rowFormatVersion || found > formatVersion) && reader.GetError() == nil {
 		return version.CheckFormat("the table", int(found), formatVersion)
 	}
 	p.isDirectory, p.hasUnfilteredInterval = flags&flagPageDirectory != 0, flags&flagUnfilteredInterval != 0

@@ -93,6 +93,7 @@ func buildVersionedTable(t rapid.TB, entries map[string]testEntry, options Write
 	var output bytes.Buffer
 	writer := NewWriter(&output, options)
 	writer.SetVersion1(isVersion1)
+	writer.SetAllowsVersion4(true)
 	writer.SetOmitsPrefixes(!options.HasCompactIndex && options.BlockSize%3 == 2)
 	for _, entry := range selectEntries(entries, keyspace.Span{}, Forward) {
 		writer.Add([]byte(entry.key), []byte(entry.value), entry.isTombstone)
