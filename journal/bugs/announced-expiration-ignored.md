@@ -19,4 +19,6 @@ Found by a model-run review, with a proxy that added `x-amz-expiration`.
 
 **Limit.** Directory buckets announce nothing, and no server a transition to an archive.
 
-**Tests.** `TestRuleForExistingObjectsIsReportedByIdleCluster`, `TestAnnouncedExpirationStopsEviction`, `TestRuleForExpendableObjectsIsNotReported`, `TestRuleForNoncurrentVersionsAnnouncesNoExpiration`, `TestLifecycleRuleFailsCreateAndVerify`.
+**Tests.** `TestRuleForExistingObjectsIsReportedByIdleCluster`, `TestAnnouncedExpirationStopsEviction`, `TestRuleForExpendableObjectsIsNotReported`, `TestRuleForAnotherClusterIsNotReported`, `TestRuleForNoncurrentVersionsAnnouncesNoExpiration`, `TestLifecycleRuleFailsCreateAndVerify`.
+
+MinIO of 2025-01-20 gave the expected results for a backup under an expiring rule, with and without versioning, and under a rule for noncurrent versions only. No Amazon S3 or Ceph was run.

@@ -42,6 +42,8 @@ type ClientOptions struct {
 	MaxRequestCount int
 	// GetLabelName, if set, returns the name of an object that the store must have before it receives data, or "" if there is none yet.
 	GetLabelName func() string
+	// IsForeign, if set, reports whether an object belongs to another user of the bucket. Its expiration is then ignored.
+	IsForeign func(name string) bool
 	// AuthorizeDelete must succeed before each request that deletes names. A Client without it deletes nothing.
 	AuthorizeDelete func(names []string, deadline time.Time) error
 	// Pacing spreads the transfers of the listed priorities over time.

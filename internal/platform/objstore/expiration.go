@@ -39,11 +39,18 @@ func (c *Client) recordExpiration(name string, attributes Attributes, err error)
 	}
 	announced := c.expiration.Load()
 	switch {
-	case attributes.Expiration != "" && !expendablePattern.MatchString(name):
+	case attributes.Expiration != "" && c.isNeeded(name):
 		c.expiration.Store(&ExpirationError{Name: name, Expiration: attributes.Expiration})
 	case announced != nil && announced.Name == name:
 		c.expiration.CompareAndSwap(announced, nil)
 	}
+}
+
+func (c *Client) isNeeded(name string) bool {
+	if c.options.IsForeign != nil && c.options.IsForeign(name) {
+		return false
+	}
+	return !expendablePattern.MatchString(name)
 }
 
 // GetAnnouncedExpiration returns an *ExpirationError from a HEAD that announces the expiration of a needed object, until

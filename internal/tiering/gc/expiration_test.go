@@ -83,3 +83,15 @@ func TestRuleForExpendableObjectsIsNotReported(t *testing.T) {
 		})
 	}
 }
+
+func TestRuleForAnotherClusterIsNotReported(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		name := keyspace.ClusterID{1}.String() + "/published/record"
+		c.Bucket.SetObject(name, []byte{0})
+		c.Bucket.SetFaults(objstore.Faults{ExpiringNamePart: name})
+		attributes, err := c.Nodes[0].GetObjectClient().GetAttributes(objstore.PriorityRead, name, c.GetDeadline())
+		if c.RequireNoError(err); attributes.Expiration == "" || isExpirationReported(c) {
+			t.Errorf("the object has the expiration %q, expected one that is not reported", attributes.Expiration)
+		}
+	})
+}
