@@ -119,7 +119,12 @@ func TestSlowFollowerShedsReplicas(t *testing.T) {
 		slowIndex := slices.MaxFunc([]int{0, 1, 2, 3}, func(a, b int) int { return f.countReplicas(a) - f.countReplicas(b) })
 		initialCount := f.countReplicas(slowIndex)
 		f.replicaCosts[slowIndex] = usualCost
-		f.Sleep(15 * time.Second)
+		// Feedback takes a varying time to reach that share. Placement then waits six times split_delay before it plans a move.
+		f.WaitUntil("the node can shed no more leaders", func() bool { return f.Nodes[slowIndex].GetHost().GetNodeLoad().ShedShare == 1 })
+		if count := f.countReplicas(slowIndex); count != initialCount {
+			t.Fatalf("the node has %d replicas before it has shed its leaders, expected %d", count, initialCount)
+		}
+		f.Sleep(12 * time.Second)
 		moveCount := f.SumMetric("tierkv_placement_operations_total", "move", "load")
 		if count := f.countReplicas(slowIndex); moveCount == 0 || count >= initialCount {
 			t.Fatalf("%.0f moves left the slow node %d replicas, expected under %d", moveCount, count, initialCount)
