@@ -1,9 +1,11 @@
 package multiraft
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/platform/admission"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
@@ -63,4 +65,21 @@ func (m *Manager) AddLearner(rangeID keyspace.RangeID, nodeID keyspace.NodeID) e
 		ConfigVersion: descriptor.ConfigVersion, Replicas: append(slices.Clone(descriptor.Replicas), learner),
 	}})
 	return err
+}
+
+// BeginHotCompaction checkpoints the range, and plans a rewrite of its largest hot table, which the result executes.
+func (m *Manager) BeginHotCompaction(rangeID keyspace.RangeID) (finishCompaction func() error) {
+	s := m.findReplica(rangeID)
+	m.haltOnError("flush", m.flushReplicas(m.Scheduler.NewYielder(), s))
+	var job *hotCompaction
+	s.runWithReplica(func(r *replica.Replica) {
+		version := r.GetDurableHot().Version.Acquire()
+		largest := slices.MaxFunc(version.GetReferences(), func(a, b engine.Reference) int { return cmp.Compare(a.Bytes, b.Bytes) })
+		job = s.newHotCompaction(version, []engine.Reference{largest})
+	})
+	return func() error {
+		defer job.version.Release()
+		m.haltOnError("flush", m.flushReplicas(m.Scheduler.NewYielder(), s))
+		return m.compactHotTables([]*hotCompaction{job}, admission.Flush, stepTimeout)
+	}
 }
