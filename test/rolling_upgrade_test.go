@@ -315,9 +315,11 @@ func TestRollingUpgradeRefusesPreviousReleaseOnceFinalized(t *testing.T) {
 	if result.exitCode != 3 || !strings.Contains(result.errorOutput, "and this release supports only version") {
 		t.Errorf("the previous release gave %+v on a finalized data directory, expected both versions", result)
 	}
+	joinRefusal := fmt.Sprintf("the cluster protocol of the cluster has format version %d, and this release supports only version %d",
+		version.Cluster, version.PreviousCluster)
 	newcomer := &devcluster.Node{Process: &devcluster.Process{Name: "the new node", LogPath: filepath.Join(t.TempDir(), "node.log")}}
 	process := startProcess(t, newcomer.LogPath, append(append([]string{c.oldProgram}, member.Command[1:]...), "--data-dir", t.TempDir())...)
-	waitUntil(t, func() error { return checkLogLine(newcomer, "the cluster is finalized") })
+	waitUntil(t, func() error { return checkLogLine(newcomer, joinRefusal) })
 	requireNoError(t, stopProcess(process))
 
 	c.restartOnProgram(member, c.newProgram)
@@ -328,7 +330,7 @@ func TestRollingUpgradeRefusesPreviousReleaseOnceFinalized(t *testing.T) {
 	requireNoError(t, os.CopyFS(member.DataDirectory, os.DirFS(unmarkedCopy)))
 	member.Command[0] = c.oldProgram
 	requireNoError(t, member.Start())
-	waitUntil(t, func() error { return checkLogLine(member, "the cluster is finalized") })
+	waitUntil(t, func() error { return checkLogLine(member, joinRefusal) })
 	commands.runDataCommands()
 }
 
