@@ -4,6 +4,7 @@ package hotlist
 import (
 	"slices"
 
+	"github.com/curlew-grid/tierkv/internal/base/invariant"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/storage/deletion"
@@ -27,7 +28,9 @@ func CountEvictable(list []engine.Reference, durable *rangestate.State) int {
 func MergeReferences(left, right []engine.Reference, merged *rangestate.State) []engine.Reference {
 	leftCount, rightCount := len(left)-CountEvictable(left, merged), len(right)-CountEvictable(right, merged)
 	pending := engine.InterleaveReferences(left[:leftCount], right[:rightCount])
-	return append(pending, engine.InterleaveReferences(left[leftCount:], right[rightCount:])...)
+	list := append(pending, engine.InterleaveReferences(left[leftCount:], right[rightCount:])...)
+	invariant.RequireNoError("I1", checkSpans(slices.Concat(left, right), list))
+	return list
 }
 
 func isUploaded(reference *engine.Reference, state *rangestate.State) bool {

@@ -12,6 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/platform/admission"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
+	"github.com/curlew-grid/tierkv/internal/replication/hotlist"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
 	"github.com/curlew-grid/tierkv/internal/replication/replicarecord"
@@ -124,6 +125,7 @@ func (m *Manager) commitCheckpoints(jobs []*checkpointJob, changes ...checkpoint
 			changes = append(changes, replicarecord.EncodeChange(buffer, replicarecord.StatePrefix, saved.RangeID, saved.State))
 		}
 		if job.hasNewHot {
+			hotlist.RequireValidList(job.hot.GetList(), saved.State)
 			job.hot.PruneDeletions()
 			changes = append(changes, replicarecord.EncodeChange(buffer, replicarecord.HotPrefix, saved.RangeID, &job.hot))
 		}

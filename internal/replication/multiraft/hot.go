@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/curlew-grid/tierkv/internal/replication/hotlist"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
 	"github.com/curlew-grid/tierkv/internal/replication/replicarecord"
 	"github.com/curlew-grid/tierkv/internal/storage/checkpoint"
@@ -23,7 +24,10 @@ func (m *Manager) editHotLists(hostedReplicas []*hostedReplica, edit func(s *hos
 		records, previous := make([]*replicarecord.Hot, len(locked)), make([]*engine.Version, len(locked))
 		runOnReplicas(locked, func(index int, s *hostedReplica) {
 			hot := s.replica.GetDurableHot()
-			if record := newHotRecord(s.replica, hot); edit(s, &record) {
+			record := newHotRecord(s.replica, hot)
+			before := record.GetList()
+			if edit(s, &record) {
+				hotlist.RequireValidEdit(before, record.GetList(), s.durableState)
 				// Creating and releasing a Version costs cache misses for each table, so both happen outside the worker's mutex.
 				records[index], previous[index] = &record, hot.Version.Acquire()
 			}

@@ -35,6 +35,11 @@ func NewHot(version *engine.Version, evicted deletion.Map) Hot {
 	return Hot{References: version.GetReferences(), Deletions: version.GetDeletions(), EvictedGenerations: evicted, HasUnverifiedField: true}
 }
 
+// GetList returns what the invariants of hot lists concern.
+func (r *Hot) GetList() hotlist.List {
+	return hotlist.List{References: r.References, Deletions: r.Deletions, EvictedGenerations: r.EvictedGenerations}
+}
+
 // GetEvictedGenerations combines the two fields that give the evicted generations.
 func (r *Hot) GetEvictedGenerations() deletion.Map {
 	return r.EvictedGenerations.RaiseSpan(keyspace.Span{}, deletion.Number(r.EvictedGeneration))
