@@ -1,7 +1,11 @@
 package recovery_test
 
 import (
+	"cmp"
 	"errors"
+	"maps"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,9 +35,19 @@ func requireChoice(t *testing.T, c *nodetest.Cluster, choice recovery.UncertainK
 }
 
 func TestUncommittedSealDoesNotPutWritesAboveThePoint(t *testing.T) {
-	for _, name := range []string{"same range", "split", "many terms"} {
+	// Each of these seals the open generation.
+	implicitSeals := map[string]*rangestate.Command{
+		"many terms, snapshot": {SnapshotBarrier: &rangestate.SnapshotBarrier{ID: 1}},
+		"many terms, feed":     {StartFeed: &rangestate.StartFeed{ID: 1, Span: keyspace.UserSpan}},
+		"many terms, import":   {EndImport: &rangestate.EndImport{ID: 7}},
+	}
+	for _, name := range slices.AppendSeq([]string{"same range", "split", "many terms"}, maps.Keys(implicitSeals)) {
 		t.Run(name, func(t *testing.T) {
+			hasManyTerms := strings.HasPrefix(name, "many terms")
 			nodetest.Run(t, newRangeOptions(3), func(c *nodetest.Cluster) {
+				if name == "many terms, import" {
+					c.BeginImportWithoutRecord("imported/")
+				}
 				publishPoint(c)
 				survivor, rangeID := leadFromLastNode(c)
 				c.PutValue("old", "a", "y", "z")
@@ -41,7 +55,8 @@ func TestUncommittedSealDoesNotPutWritesAboveThePoint(t *testing.T) {
 					return message.RangeID == rangeID && (message.From == survivor || message.To == survivor)
 				})
 				status, _ := survivor.GetHost().GetReplica(rangeID)
-				survivor.GetHost().Propose(rangeID, &rangestate.Command{Seal: &rangestate.Seal{Generation: status.State.OpenGeneration}})
+				seal := &rangestate.Command{Seal: &rangestate.Seal{Generation: status.State.OpenGeneration}}
+				survivor.GetHost().Propose(rangeID, cmp.Or(implicitSeals[name], seal))
 				c.Go(func() { c.PutValue("retried", "y", "z") })
 				c.Sleep(time.Second)
 				c.SetLinkFaults(nodetest.LinkFaults{IsCut: true}, survivor, c.Nodes[:2]...)
@@ -53,14 +68,14 @@ func TestUncommittedSealDoesNotPutWritesAboveThePoint(t *testing.T) {
 				}
 				c.DeleteKeys("y")
 				c.PutValue("new", "z")
-				for index := 0; name == "many terms" && index < 10; index++ {
+				for index := 0; hasManyTerms && index < 10; index++ {
 					moveRange(c, "a", c.Nodes[index%2], c.Nodes[1-index%2], survivor)
 				}
 				if name == "split" {
 					c.SplitAt("m")
 				}
 				publishAll(c)
-				if killNodes(c, c.Nodes[:2]...); name == "many terms" {
+				if killNodes(c, c.Nodes[:2]...); hasManyTerms {
 					requireChoice(t, c, recovery.DropUncertainKeys)
 				} else {
 					c.RequireNoError(newClient(c).RecoverRanges(nil))

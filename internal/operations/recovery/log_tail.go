@@ -8,6 +8,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
+	"github.com/curlew-grid/tierkv/internal/replication/effect"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
 	"github.com/curlew-grid/tierkv/internal/storage/deletion"
@@ -30,7 +31,11 @@ type logTail struct {
 	commitIndex      keyspace.LogIndex
 	uncertainEntries []uncertainEntry
 
-	// state follows the last entry, and children are the ranges that its splits have created.
+	// localCommitIndex is the replica's own commit index, and lastIndex that of the last entry.
+	localCommitIndex, lastIndex keyspace.LogIndex
+
+	// state precedes the entry that is being handled, and then follows the last.
+	// children are the ranges that its splits have created.
 	state    *rangestate.State
 	children []*rangestate.State
 	// lastAppliedDeletion is the last deletion number before the entries. If a later leader has replaced an entry, the
@@ -64,30 +69,113 @@ type pointEdit struct {
 	editManifest func(manifest.Manifest) manifest.Manifest
 }
 
-// applyEntries needs no other range's keys. A leader accepts the keys of a merge only once it has applied it, and
-// sends its commit index with them. It fails if the replica has that index, and is still applying the merge.
+// applyEntries replays the entries of checkpoint that history does not show to be replaced.
 func (t *logTail) applyEntries(checkpoint *replica.Checkpoint, history recoverypoint.LogHistory) error {
-	deduplicator, err := rangestate.DecodeDeduplicator(checkpoint.Deduplication)
-	if err != nil {
-		return err
-	}
 	var entries []consensus.Entry
 	entries, t.commitIndex = history.TrimLog(checkpoint)
-	for index, isReplaced := 0, false; err == nil && !isReplaced && index < len(entries); index++ {
-		switch entry := entries[index]; {
-		case len(entry.Data) == 0:
-		case rangestate.IsWriteBatch(entry.Data):
-			scope := t.state.GetWriteScope()
-			_, err = rangestate.ApplyWriteBatch(&scope, deduplicator, entry.Data, t.getOpenMemtable(), nil)
-		default:
-			isReplaced, err = t.applyCommand(deduplicator, entry, checkpoint.HardState.Commit, index == len(entries)-1)
-		}
+	t.localCommitIndex = checkpoint.HardState.Commit
+	if len(entries) > 0 {
+		t.lastIndex = entries[len(entries)-1].Index
 	}
-	t.horizon = deduplicator.GetUnusedStamp()
+	result, err := rangestate.ReplayLog(t.state, checkpoint.Deduplication, entries, t.handleEffect)
+	t.state, t.horizon = result.State, result.UnusedStamp
 	for index, memtable := range t.memtables {
 		t.memtables[index].snapshot = memtable.Snapshot()
 	}
 	return err
+}
+
+// handleEffect stops the replay if the point proves that a later leader has replaced the entry, and so all that follow.
+func (t *logTail) handleEffect(step *rangestate.Step, change effect.Effect) (rangestate.Verdict, error) {
+	t.state = step.Previous
+	switch change := change.(type) {
+	case effect.KeysWritten:
+		t.addWrites(change.Writes)
+	case effect.SpanDeleted:
+		t.replaceSpan(change.Span, func(m manifest.Manifest) manifest.Manifest { return m.DeleteSpan(change.Span, false) })
+	case effect.SpanReplaced:
+		return t.judgeLoad(step, change), nil
+	case effect.GenerationSealed:
+		return t.judgeSeal(step.Position.Index, change.Generation), nil
+	case effect.DataExpired:
+		t.addExpiry(step.State, change.Cutoffs)
+	case effect.GCEpochAdvanced:
+		t.hasPointEntry = t.hasPointEntry || t.isPointState(step.State)
+	case effect.RangeSplit:
+		t.children = append(t.children, step.Child)
+	case effect.MergeCommitted:
+		// A leader accepts the keys of a merge only once it has applied it, and sends its commit index with them.
+		// Without that index, the entries need no other range's keys.
+		if step.Position.Index <= t.localCommitIndex {
+			return rangestate.StopReplay, fmt.Errorf("the replica of range %d has not finished a merge, so its disk is slow or full; "+
+				"free space if needed, and run the command again", step.State.Descriptor.ID)
+		}
+		return rangestate.SkipEntry, nil
+	case effect.RowsImported, effect.ColdTablesChanged:
+		// The state's manifest has these tables, and so has a point that follows the entry.
+	case effect.UploadProgressed, effect.OperationBegun, effect.RangeFrozen, effect.MembersChanged, effect.DigestRequested:
+	}
+	return rangestate.AcceptEntry, nil
+}
+
+func (t *logTail) addWrites(writes []effect.Write) {
+	memtable := t.getOpenMemtable()
+	for _, write := range writes {
+		if write.IsDelete {
+			memtable.Delete(write.Key)
+		} else {
+			memtable.Put(write.Key, write.Value)
+		}
+	}
+}
+
+// judgeSeal decides on the entry at index, which has sealed generation.
+func (t *logTail) judgeSeal(index keyspace.LogIndex, generation keyspace.Generation) rangestate.Verdict {
+	if index <= t.commitIndex || index == t.lastIndex || !t.isSealUncertain(generation) {
+		return rangestate.AcceptEntry
+	}
+	t.uncertainEntries = append(t.uncertainEntries, uncertainEntry{Span: t.entry.Span})
+	if t.choice == DropUncertainKeys {
+		return rangestate.StopReplay
+	}
+	return rangestate.AcceptEntry
+}
+
+// judgeLoad records load, unless it may have been aborted or the point lacks it. Even one with KeepsHotData leaves only
+// the loaded keys.
+func (t *logTail) judgeLoad(step *rangestate.Step, load effect.SpanReplaced) rangestate.Verdict {
+	if load.IsRecovery && step.Position.Index > t.commitIndex && t.isLoadUncertain(load, step.State) {
+		t.uncertainEntries = append(t.uncertainEntries, uncertainEntry{Span: load.Span.Intersect(t.entry.Span), IsSpanRecovery: true})
+		if t.choice != DropUncertainKeys {
+			return rangestate.SkipEntry
+		}
+	}
+	if !t.tryLoadSpan(load.Span, load.Manifest, step.State, load.IsRecorded) {
+		return rangestate.StopReplay
+	}
+	return rangestate.AcceptEntry
+}
+
+// addExpiry carries an expiry that results in next over to the point, unless that is later.
+func (t *logTail) addExpiry(next *rangestate.State, cutoffs []manifest.Cutoff) {
+	if next.GCEpoch < t.entry.Epoch {
+		return
+	}
+	t.addPointEdit(func(m manifest.Manifest) manifest.Manifest {
+		for _, cutoff := range cutoffs {
+			m, _ = m.ExpireReferences(cutoff)
+		}
+		return m
+	})
+}
+
+// isPointState reports whether the point was taken at the entry that has advanced the epoch of state.
+func (t *logTail) isPointState(state *rangestate.State) bool {
+	if state.GCEpoch != t.entry.Epoch || !state.Descriptor.Span.Overlaps(t.entry.Span) {
+		return false
+	}
+	span := state.Descriptor.Span.Intersect(t.entry.Span)
+	return haveSameTables(state.Manifest.Clip(span), t.point.Clip(span))
 }
 
 func (t *logTail) getOpenMemtable() *engine.Memtable {
@@ -103,61 +191,6 @@ func (t *logTail) releaseMemtables() {
 		memtable.snapshot.Release()
 		memtable.Release()
 	}
-}
-
-// applyCommand does nothing if the point proves that a later leader has replaced entry, and so all that follow.
-func (t *logTail) applyCommand(
-	deduplicator *rangestate.Deduplicator, entry consensus.Entry, localCommitIndex keyspace.LogIndex, isLast bool,
-) (isReplaced bool, _ error) {
-	command, err := rangestate.DecodeCommand(entry.Data)
-	if err != nil {
-		return false, err
-	}
-	if deleted := command.DeleteRange; deleted != nil {
-		if _, next := rangestate.ApplyDeleteRange(t.state, deduplicator, deleted); next != nil {
-			t.replaceSpan(deleted.Span, func(m manifest.Manifest) manifest.Manifest { return m.DeleteSpan(deleted.Span, false) })
-			t.state = next
-		}
-		return false, nil
-	}
-	result, refusal := rangestate.Apply(t.state, command, entry.Index, entry.Term)
-	switch next := result.State; {
-	case refusal != nil:
-	case result.NeedsRight && entry.Index <= localCommitIndex:
-		return false, fmt.Errorf("the replica of range %d has not finished a merge, so its disk is slow or full; "+
-			"free space if needed, and run the command again", next.Descriptor.ID)
-	case command.Seal != nil && entry.Index > t.commitIndex && !isLast && t.isSealUncertain(command.Seal):
-		t.uncertainEntries = append(t.uncertainEntries, uncertainEntry{Span: t.entry.Span})
-		isReplaced = t.choice == DropUncertainKeys
-	case command.RecoverSpan != nil:
-		load := command.RecoverSpan
-		if entry.Index > t.commitIndex && t.isLoadUncertain(load, next) {
-			t.uncertainEntries = append(t.uncertainEntries, uncertainEntry{Span: load.Span.Intersect(t.entry.Span), IsSpanRecovery: true})
-			if t.choice != DropUncertainKeys {
-				return false, nil
-			}
-		}
-		isReplaced = !t.tryLoadSpan(load.Span, load.Manifest, next, load.RecordsSpan)
-	case command.LoadManifest != nil:
-		// The leader had no hot data, so even an entry without ReplacesHotData leaves only the loaded keys.
-		isReplaced = !t.tryLoadSpan(command.LoadManifest.Span, command.LoadManifest.Manifest, next, false)
-	case command.ExpireData != nil && next.GCEpoch >= t.entry.Epoch:
-		t.addPointEdit(func(m manifest.Manifest) manifest.Manifest {
-			for _, cutoff := range command.ExpireData.Cutoffs {
-				m, _ = m.ExpireReferences(cutoff)
-			}
-			return m
-		})
-	case command.AdvanceGCEpoch != nil && next.GCEpoch == t.entry.Epoch && next.Descriptor.Span.Overlaps(t.entry.Span):
-		span := next.Descriptor.Span.Intersect(t.entry.Span)
-		t.hasPointEntry = t.hasPointEntry || haveSameTables(next.Manifest.Clip(span), t.point.Clip(span))
-	case result.Child != nil:
-		t.children = append(t.children, result.Child)
-	}
-	if !isReplaced {
-		t.state = result.State
-	}
-	return isReplaced, nil
 }
 
 func haveSameTables(a, b manifest.Manifest) bool {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/replication/effect"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 )
 
@@ -16,14 +17,14 @@ type uncertainEntry struct {
 
 // isSealUncertain reports whether a seal that may be uncommitted would make the following writes newer than the point,
 // which has a seal of the same generation. If that is another entry, the point may have later values of their keys.
-func (t *logTail) isSealUncertain(seal *rangestate.Seal) bool {
-	return seal.Generation < t.openGeneration && seal.Generation+1 >= t.nextGeneration
+func (t *logTail) isSealUncertain(generation keyspace.Generation) bool {
+	return generation < t.openGeneration && generation+1 >= t.nextGeneration
 }
 
 // isLoadUncertain reports whether a load that may be uncommitted, and results in next, may have been aborted.
 // The recovery of a cluster cannot be aborted, and a later point shows the outcome.
-func (t *logTail) isLoadUncertain(load *rangestate.RecoverSpan, next *rangestate.State) bool {
-	isInPoint := t.entry.Epoch == next.GCEpoch && t.hasPointNumber(load.Span, next, load.RecordsSpan)
+func (t *logTail) isLoadUncertain(load effect.SpanReplaced, next *rangestate.State) bool {
+	isInPoint := t.entry.Epoch == next.GCEpoch && t.hasPointNumber(load.Span, next, load.IsRecorded)
 	return load.Span.Overlaps(t.entry.Span) && !t.state.RestoreFence.IsActive && t.entry.Epoch <= next.GCEpoch && !isInPoint
 }
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
-	"github.com/curlew-grid/tierkv/internal/replication/consensus"
+	"github.com/curlew-grid/tierkv/internal/replication/effect"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
 	"github.com/curlew-grid/tierkv/internal/storage/deletion"
@@ -149,63 +149,37 @@ func (k *Keeper) replaceExportFile(name, suffix string, write func(io.Writer) er
 	return k.FS.SyncDirectory(LostWritesDirectory)
 }
 
-// exportedTail is the effect of a replica's unapplied entries. It implements rangestate.Sink.
+// exportedTail is the effect of a replica's unapplied entries.
 type exportedTail struct {
 	// writes omits those that a later entry has removed.
-	writes []tailWrite
+	writes []effect.Write
 	// deletedSpans lists the range deletions, and hidden has the same spans.
 	deletedSpans []keyspace.Span
 	hidden       deletion.Map
 }
 
-type tailWrite struct {
-	key, value []byte
-	isDelete   bool
-}
-
-func (t *exportedTail) Put(key, value []byte) {
-	t.writes = append(t.writes, tailWrite{key: slices.Clone(key), value: slices.Clone(value)})
-}
-
-func (t *exportedTail) Delete(key []byte) {
-	t.writes = append(t.writes, tailWrite{key: slices.Clone(key), isDelete: true})
-}
-
 func replayTail(saved *replica.Checkpoint) (*exportedTail, error) {
-	tail, state := new(exportedTail), saved.State
-	deduplicator, err := rangestate.DecodeDeduplicator(saved.Deduplication)
-	for _, entry := range saved.Entries {
-		switch {
-		case err != nil || len(entry.Data) == 0:
-		case rangestate.IsWriteBatch(entry.Data):
-			scope := state.GetWriteScope()
-			_, err = rangestate.ApplyWriteBatch(&scope, deduplicator, entry.Data, tail, nil)
-		default:
-			state, err = tail.applyCommand(state, deduplicator, entry)
-		}
-	}
+	tail := new(exportedTail)
+	_, err := rangestate.ReplayLog(saved.State, saved.Deduplication, saved.Entries, tail.handleEffect)
 	return tail, err
 }
 
-// applyCommand keeps the writes before a span recovery, which may have been aborted and can be repeated.
-func (t *exportedTail) applyCommand(state *rangestate.State, deduplicator *rangestate.Deduplicator, entry consensus.Entry) (*rangestate.State, error) {
-	command, err := rangestate.DecodeCommand(entry.Data)
-	if err != nil {
-		return nil, err
+func (t *exportedTail) handleEffect(_ *rangestate.Step, change effect.Effect) (rangestate.Verdict, error) {
+	switch change := change.(type) {
+	case effect.KeysWritten:
+		t.writes = append(t.writes, change.Writes...)
+	case effect.SpanDeleted:
+		t.deletedSpans, t.hidden = append(t.deletedSpans, change.Span), t.hidden.Add(change.Span)
+		t.writes = slices.DeleteFunc(t.writes, func(write effect.Write) bool { return change.Span.Contains(write.Key) })
+	case effect.SpanReplaced, effect.DataExpired:
+		// The earlier writes stay. These entries may have been aborted, and the cluster can repeat them.
+	case effect.RowsImported:
+		// The operator has the import's files.
+	case effect.GenerationSealed, effect.ColdTablesChanged, effect.UploadProgressed, effect.GCEpochAdvanced,
+		effect.OperationBegun, effect.RangeSplit, effect.RangeFrozen, effect.MergeCommitted, effect.MembersChanged,
+		effect.DigestRequested:
 	}
-	if command.DeleteRange == nil {
-		// A refusal returns state.
-		result, _ := rangestate.Apply(state, command, entry.Index, entry.Term)
-		return result.State, nil
-	}
-	_, next := rangestate.ApplyDeleteRange(state, deduplicator, command.DeleteRange)
-	if next == nil {
-		return state, nil
-	}
-	span := command.DeleteRange.Span
-	t.deletedSpans, t.hidden = append(t.deletedSpans, span), t.hidden.Add(span)
-	t.writes = slices.DeleteFunc(t.writes, func(write tailWrite) bool { return span.Contains(write.key) })
-	return next, nil
+	return rangestate.AcceptEntry, nil
 }
 
 // writeVisitor receives a key and a value that are valid only during the call.
@@ -232,7 +206,7 @@ func writeHotData(view *replica.View, tail *exportedTail, output io.Writer) erro
 	err := visitAppliedWrites(view, tail, func(key, value []byte, isDelete bool) error { return encodeWrite(encoder, key, value, isDelete) })
 	for index := 0; err == nil && index < len(tail.writes); index++ {
 		write := tail.writes[index]
-		err = encodeWrite(encoder, write.key, write.value, write.isDelete)
+		err = encodeWrite(encoder, write.Key, write.Value, write.IsDelete)
 	}
 	return err
 }

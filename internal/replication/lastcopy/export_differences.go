@@ -10,6 +10,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/replication/effect"
 )
 
 const (
@@ -26,7 +27,7 @@ var errExportTooLarge = errors.New("the export does not fit below the disk limit
 type differenceWriter struct {
 	keeper     *Keeper
 	output     io.Writer
-	batch      []tailWrite
+	batch      []effect.Write
 	batchBytes int
 	// hasFailedRead is set once a get has had no result. All later writes then count as different, so that nothing waits (I5).
 	hasFailedRead bool
@@ -38,7 +39,7 @@ func (k *Keeper) newDifferenceWriter(output io.Writer) *differenceWriter {
 }
 
 func (w *differenceWriter) addWrite(key, value []byte, isDelete bool) error {
-	w.batch, w.batchBytes = append(w.batch, tailWrite{slices.Clone(key), slices.Clone(value), isDelete}), w.batchBytes+len(key)+len(value)
+	w.batch, w.batchBytes = append(w.batch, effect.Write{Key: slices.Clone(key), Value: slices.Clone(value), IsDelete: isDelete}), w.batchBytes+len(key)+len(value)
 	if len(w.batch) < maxComparedWriteCount && w.batchBytes < maxComparedBytes {
 		return nil
 	}
@@ -53,12 +54,12 @@ func (w *differenceWriter) flushWrites() error {
 		deadline := k.getDeadline(comparisonTimeout)
 		w.hasFailedRead = sched.RunParallel(k.Scheduler, len(batch), len(batch), func(index int) error {
 			write := batch[index]
-			response := k.Router.Execute(kv.Request{Kind: kv.KindGet, Key: write.key}, deadline)
+			response := k.Router.Execute(kv.Request{Kind: kv.KindGet, Key: write.Key}, deadline)
 			if response.Status == kv.StatusNotFound {
-				isPresent[index] = write.isDelete
+				isPresent[index] = write.IsDelete
 				return nil
 			}
-			isPresent[index] = response.Status == kv.StatusOK && !write.isDelete && bytes.Equal(response.Value, write.value)
+			isPresent[index] = response.Status == kv.StatusOK && !write.IsDelete && bytes.Equal(response.Value, write.Value)
 			return response.GetError()
 		}) != nil
 	}
@@ -67,7 +68,7 @@ func (w *differenceWriter) flushWrites() error {
 		if isPresent[index] {
 			continue
 		}
-		if err := encodeWrite(encoder, write.key, write.value, write.isDelete); err != nil {
+		if err := encodeWrite(encoder, write.Key, write.Value, write.IsDelete); err != nil {
 			return err
 		}
 		w.lineCount++

@@ -99,7 +99,7 @@ func (k *Keeper) exportDifferences(holder Replica, isCompressed, mayUseReplicaSp
 func visitNewestWrites(view *replica.View, tail *exportedTail, visit writeVisitor) error {
 	lastIndexes := map[string]int{}
 	for index, write := range tail.writes {
-		lastIndexes[string(write.key)] = index
+		lastIndexes[string(write.Key)] = index
 	}
 	err := visitAppliedWrites(view, tail, func(key, value []byte, isDelete bool) error {
 		if _, isReplaced := lastIndexes[string(key)]; isReplaced {
@@ -108,8 +108,8 @@ func visitNewestWrites(view *replica.View, tail *exportedTail, visit writeVisito
 		return visit(key, value, isDelete)
 	})
 	for index, write := range tail.writes {
-		if err == nil && lastIndexes[string(write.key)] == index {
-			err = visit(write.key, write.value, write.isDelete)
+		if err == nil && lastIndexes[string(write.Key)] == index {
+			err = visit(write.Key, write.Value, write.IsDelete)
 		}
 	}
 	return err

@@ -12,6 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/replication/effect"
 	"github.com/curlew-grid/tierkv/internal/replication/hotlist"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
@@ -127,21 +128,24 @@ func acquireUploadedView(holder Replica) *uploadedView {
 	if capture == nil {
 		return nil
 	}
-	state := capture.View.State
-	for _, entry := range capture.Checkpoint.Entries {
-		if len(entry.Data) == 0 || rangestate.IsWriteBatch(entry.Data) {
-			continue
-		}
-		// Another command may seal or delete writes, which the view would not reflect.
-		command, err := rangestate.DecodeCommand(entry.Data)
-		if err != nil || command.CommitUpload == nil && command.CommitCompaction == nil && command.AdvanceGCEpoch == nil {
-			break
-		}
-		// A refusal returns state.
-		result, _ := rangestate.Apply(state, command, entry.Index, entry.Term)
-		state = result.State
+	saved := &capture.Checkpoint
+	// After an error, the state is that before the damaged entry.
+	result, _ := rangestate.ReplayLog(saved.State, saved.Deduplication, saved.Entries, acceptManifestEdits)
+	return &uploadedView{capture.View, result.State}
+}
+
+// acceptManifestEdits ends a replay at the first effect that a replica's view would not reflect in its uploaded data.
+func acceptManifestEdits(_ *rangestate.Step, change effect.Effect) (rangestate.Verdict, error) {
+	switch change.(type) {
+	case effect.GenerationSealed, effect.SpanDeleted, effect.SpanReplaced, effect.RowsImported, effect.DataExpired,
+		effect.OperationBegun, effect.RangeSplit, effect.MergeCommitted:
+		return rangestate.StopReplay, nil
+	case effect.KeysWritten:
+		// No upload has these before a seal.
+	case effect.ColdTablesChanged, effect.UploadProgressed, effect.GCEpochAdvanced, effect.RangeFrozen,
+		effect.MembersChanged, effect.DigestRequested:
 	}
-	return &uploadedView{capture.View, state}
+	return rangestate.AcceptEntry, nil
 }
 
 func mayHaveUploadedData(status ReplicaStatus) bool {

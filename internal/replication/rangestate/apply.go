@@ -34,7 +34,7 @@ type Result struct {
 	System system.Result
 }
 
-// Apply applies the command of the log entry at index and term.
+// Apply applies the command of the log entry at index and term. A consumer of the log calls ApplyEntry or ReplayLog.
 func Apply(state *State, command *Command, index keyspace.LogIndex, term keyspace.Term) (Result, error) {
 	if state.IsFrozen() && command.Unfreeze == nil {
 		return Result{State: state}, ErrFrozen

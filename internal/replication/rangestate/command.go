@@ -17,7 +17,7 @@ const (
 	entryKindWriteBatch byte = 2
 )
 
-// Command is a log entry other than a write batch. Exactly one field is set.
+// Command is a log entry other than a write batch. Exactly one field is set. A new one needs a case in ListEffects.
 type Command struct {
 	Seal              *Seal              `cbor:"1,keyasint,omitempty"`
 	CommitUpload      *CommitUpload      `cbor:"2,keyasint,omitempty"`
@@ -58,17 +58,6 @@ type Command struct {
 	BeginImport  *BeginImport  `cbor:"50,keyasint,omitempty" since:"4"`
 	CommitImport *CommitImport `cbor:"51,keyasint,omitempty" since:"4"`
 	EndImport    *EndImport    `cbor:"52,keyasint,omitempty" since:"4"`
-}
-
-// FindReplacedSpan returns the span that an accepted command deletes from the memtables and hot tables, if any.
-func (c *Command) FindReplacedSpan() (_ keyspace.Span, isFound bool) {
-	switch {
-	case c.RecoverSpan != nil:
-		return c.RecoverSpan.Span, true
-	case c.LoadManifest != nil && c.LoadManifest.ReplacesHotData:
-		return c.LoadManifest.Span, true
-	}
-	return keyspace.Span{}, false
 }
 
 // Seal closes Generation, which must be the open one, and makes it pending.

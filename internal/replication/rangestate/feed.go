@@ -154,22 +154,3 @@ func mergeFeedStates(left, right *FeedState) *FeedState {
 		Epoch: max(left.Epoch, right.Epoch), Term: left.Term, Forks: mergeForks(left.Forks, right.Forks),
 	}
 }
-
-// ListSpanChanges returns what feeds report of an accepted command that turned previous into next.
-func (c *Command) ListSpanChanges(previous, next *State) (kind feedmeta.Kind, spans []keyspace.Span) {
-	switch {
-	case c.RecoverSpan != nil:
-		return feedmeta.KindSpanReplaced, []keyspace.Span{c.RecoverSpan.Span}
-	case c.LoadManifest != nil:
-		return feedmeta.KindSpanReplaced, []keyspace.Span{c.LoadManifest.Span}
-	case c.CommitImport != nil && len(c.CommitImport.Run) > 0:
-		return feedmeta.KindSpanReplaced, []keyspace.Span{c.CommitImport.Span}
-	case c.ExpireData != nil:
-		for _, cutoff := range c.ExpireData.Cutoffs {
-			if _, removed := previous.Manifest.ExpireReferences(cutoff); len(removed) > 0 {
-				spans = append(spans, cutoff.Span.Intersect(next.Descriptor.Span))
-			}
-		}
-	}
-	return feedmeta.KindSpanExpired, spans
-}

@@ -63,15 +63,6 @@ func (s *State) ListUploadPairs() []Pair {
 	return s.Pending
 }
 
-// PreservesValues reports whether the command is known to change neither a key's value nor the range that owns it.
-func (c *Command) PreservesValues() bool {
-	return c.Seal != nil || c.CommitUpload != nil || c.CommitCompaction != nil || c.AdvanceGCEpoch != nil || c.IsUploadProgress ||
-		c.SettleSplit != nil || c.SetManualBoundary != nil || c.ChangeReplicas != nil || c.ComputeDigest != nil ||
-		c.AbortMerge != nil || c.Unfreeze != nil || c.FinishMerge != nil ||
-		c.FillWriteTimes != nil || c.AlignRuns != nil || c.Fence != nil || c.RaiseEpoch != nil || c.ReleaseSnapshot != nil ||
-		c.EndImport != nil || c.SetLeaderZone != nil || c.StartFeed != nil || c.StopFeed != nil
-}
-
 func (s *State) applySnapshotBarrier(barrier *SnapshotBarrier) error {
 	if s.HasMerge() && !s.Merge.IsAborted || s.RestoreFence.IsActive || s.System != nil {
 		return errors.New("the system range, or a range with a merge or restore in progress, cannot be part of a snapshot")

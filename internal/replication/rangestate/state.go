@@ -189,6 +189,7 @@ func Merge(left, right *State) *State {
 	merged.LeaderZone, merged.LeaderZoneVersion = cmp.Or(left.LeaderZone, right.LeaderZone), max(left.LeaderZoneVersion, right.LeaderZoneVersion)
 	merged.Import, merged.BarrierIDs = mergeImports(left, right), mergeBarrierIDs(left.BarrierIDs, right.BarrierIDs)
 	merged.Merge, merged.Erasures = MergeState{}, ErasureLog{}
+	requireMergeInvariants(left, right, &merged)
 	return &merged
 }
 

@@ -5,8 +5,37 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/feedmeta"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/replication/effect"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/storage/engine"
 )
+
+// listSpanChanges returns what feeds report of change, an effect of the entry that follows previous.
+func listSpanChanges(previous *rangestate.State, change effect.Effect) (kind feedmeta.Kind, spans []keyspace.Span) {
+	switch change := change.(type) {
+	case effect.SpanDeleted:
+		return feedmeta.KindSpanDeleted, []keyspace.Span{change.Span}
+	case effect.SpanReplaced:
+		return feedmeta.KindSpanReplaced, []keyspace.Span{change.Span}
+	case effect.RowsImported:
+		if len(change.Run) > 0 {
+			return feedmeta.KindSpanReplaced, []keyspace.Span{change.Span}
+		}
+	case effect.DataExpired:
+		for _, cutoff := range change.Cutoffs {
+			if _, removed := previous.Manifest.ExpireReferences(cutoff); len(removed) > 0 {
+				spans = append(spans, cutoff.Span.Intersect(previous.Descriptor.Span))
+			}
+		}
+		return feedmeta.KindSpanExpired, spans
+	case effect.KeysWritten:
+		// The memtable's records are these changes.
+	case effect.GenerationSealed, effect.ColdTablesChanged, effect.UploadProgressed, effect.GCEpochAdvanced,
+		effect.OperationBegun, effect.RangeSplit, effect.RangeFrozen, effect.MergeCommitted, effect.MembersChanged,
+		effect.DigestRequested:
+	}
+	return kind, nil
+}
 
 // recordSpanChanges adds changes to the open memtable of a range with a feed.
 func (r *Replica) recordSpanChanges(kind feedmeta.Kind, spans ...keyspace.Span) {

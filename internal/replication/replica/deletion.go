@@ -1,10 +1,8 @@
 package replica
 
 import (
-	"github.com/curlew-grid/tierkv/internal/base/feedmeta"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/replication/consensus"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/storage/deletion"
 	"github.com/curlew-grid/tierkv/internal/storage/engine"
@@ -48,12 +46,10 @@ func (r *Replica) proposeDeleteRange(call *kv.Call) {
 			r.host.CompleteCall(call, kv.Response{Status: status, Route: r.GetRoute()})
 		}
 	})
-	r.restartLatches(command.Span)
 	r.host.ScheduleProcessing()
 }
 
-// restartLatches makes the conditional writes in span read their keys again, after the end of the log. Their outcomes will follow
-// the range deletion in the log, so they must not rest on a value from before it.
+// restartLatches makes the conditional writes in span read their keys again, after the end of the log.
 func (r *Replica) restartLatches(span keyspace.Span) {
 	if r.versions != nil {
 		r.versions.MarkInexact(len(r.writes.calls))
@@ -62,23 +58,6 @@ func (r *Replica) restartLatches(span keyspace.Span) {
 		if span.Contains(latch.key) {
 			r.restartLatch(i)
 		}
-	}
-}
-
-// applyDeleteRange changes only memory. Like a write, it is replayed from the log until a checkpoint includes it.
-func (r *Replica) applyDeleteRange(position consensus.Position, command *rangestate.DeleteRange) {
-	status, next := rangestate.ApplyDeleteRange(r.state, &r.deduplicator, command)
-	r.markApplied(position, nil)
-	if next != nil {
-		r.setState(next)
-		r.deleteLocalSpan(command.Span)
-		if r.scope.HasFeed {
-			r.recordSpanChanges(feedmeta.KindSpanDeleted, command.Span)
-		}
-		r.host.NotifyChange()
-	}
-	if callback := r.takeProposal(position).callback; callback != nil {
-		callback(rangestate.Result{}, (&kv.Response{Status: status}).GetError())
 	}
 }
 

@@ -2,17 +2,19 @@ package gc
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
-	"github.com/curlew-grid/tierkv/internal/replication/consensus"
+	"github.com/curlew-grid/tierkv/internal/replication/effect"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/storage/deletion"
 	"github.com/curlew-grid/tierkv/internal/tiering/recoverypoint"
 )
 
@@ -95,7 +97,11 @@ func (c *collector) readReplicaContents(replicas []replicaReference) (contents [
 func (c *collector) serveListDeletions(request deletionsRequest) (response deletionsResponse, _ error) {
 	addReplica := func(capture replica.Capture) {
 		capture.View.Release()
-		state, deletions := capture.Checkpoint.State, listUnappliedDeletions(&capture.Checkpoint)
+		state := capture.Checkpoint.State
+		deletions, err := listUnappliedDeletions(&capture.Checkpoint)
+		if err != nil {
+			c.Logger.Warn("the recovery point may lack range deletions", "span", state.Descriptor.Span, "error", err)
+		}
 		for _, purge := range state.Purges {
 			// The keys reach this epoch only after the deletion.
 			purge = rangestate.Purge{Span: purge.Span.Intersect(state.Descriptor.Span), Epoch: cmp.Or(purge.Epoch, state.GCEpoch+1)}
@@ -138,51 +144,52 @@ func (c *collector) serveReadReplicaContent(reference replicaReference) (content
 	return content, nil
 }
 
-// listUnappliedDeletions replays the commands that a replica has not applied, since a leader may have acknowledged them.
+// listUnappliedDeletions replays the entries that a replica has not applied, since a leader may have acknowledged them.
 // That omits the refused and repeated deletions, and gives each other its number.
-func listUnappliedDeletions(checkpoint *replica.Checkpoint) (deletions []recoverypoint.ReportedDeletion) {
-	state := checkpoint.State
-	deduplicator, err := rangestate.DecodeDeduplicator(checkpoint.Deduplication)
-	if err != nil {
-		return nil
-	}
-	for _, entry := range checkpoint.Entries {
-		// An empty entry and a write batch are not commands.
-		command, err := rangestate.DecodeCommand(entry.Data)
-		if err != nil {
-			continue
-		}
-		next, spans := replayCommand(state, deduplicator, command, entry)
+func listUnappliedDeletions(checkpoint *replica.Checkpoint) (deletions []recoverypoint.ReportedDeletion, _ error) {
+	// The keys reach the next epoch only after a deletion.
+	epoch := checkpoint.State.GCEpoch
+	reportSpans := func(step *rangestate.Step, spans ...keyspace.Span) {
 		for _, span := range spans {
-			reported := recoverypoint.ReportedDeletion{Purge: rangestate.Purge{Span: span, Epoch: state.GCEpoch + 1}}
-			if number := next.Manifest.Deletions.GetLast(); number > state.Manifest.Deletions.GetLast() {
-				reported.MaxNumber = number
-			}
-			deletions = append(deletions, reported)
+			purge := rangestate.Purge{Span: span, Epoch: max(epoch, step.Previous.GCEpoch) + 1}
+			deletions = append(deletions, recoverypoint.ReportedDeletion{Purge: purge, MaxNumber: getMaxDeletionNumber(step)})
 		}
-		state = next
 	}
-	return deletions
+	handleEffect := func(step *rangestate.Step, change effect.Effect) (rangestate.Verdict, error) {
+		switch change := change.(type) {
+		case effect.SpanDeleted:
+			reportSpans(step, change.Span)
+		case effect.SpanReplaced:
+			var loadedSpans []keyspace.Span
+			for reference := range change.Manifest.ListReferences() {
+				loadedSpans = append(loadedSpans, reference.Span)
+			}
+			reportSpans(step, change.Span.ListGaps(loadedSpans)...)
+		case effect.GCEpochAdvanced:
+			epoch = max(epoch, change.Epoch)
+		case effect.MergeCommitted:
+			// A cycle in progress may have visited only the absorbed range.
+			epoch = max(epoch, step.Previous.GCEpoch) + 1
+		case effect.DataExpired:
+			// A recovered range expires the same data again.
+		case effect.KeysWritten, effect.RowsImported, effect.GenerationSealed, effect.ColdTablesChanged,
+			effect.UploadProgressed, effect.OperationBegun, effect.RangeSplit, effect.RangeFrozen, effect.MembersChanged,
+			effect.DigestRequested:
+		}
+		return rangestate.AcceptEntry, nil
+	}
+	_, err := rangestate.ReplayLog(checkpoint.State, checkpoint.Deduplication, checkpoint.Entries, handleEffect)
+	return deletions, err
 }
 
-// replayCommand returns the state after command, and the spans in which it leaves no key.
-func replayCommand(
-	state *rangestate.State, deduplicator *rangestate.Deduplicator, command *rangestate.Command, entry consensus.Entry,
-) (_ *rangestate.State, emptiedSpans []keyspace.Span) {
-	if command.DeleteRange != nil {
-		if _, next := rangestate.ApplyDeleteRange(state, deduplicator, command.DeleteRange); next != nil {
-			return next, []keyspace.Span{command.DeleteRange.Span}
-		}
-		return state, nil
+// getMaxDeletionNumber returns the ReportedDeletion.MaxNumber of a deletion in step.
+func getMaxDeletionNumber(step *rangestate.Step) deletion.Number {
+	if step.IsAssumed {
+		// The numbers of the absorbed range are unknown.
+		return math.MaxInt64
 	}
-	result, refusal := rangestate.Apply(state, command, entry.Index, entry.Term)
-	span, isReplaced := command.FindReplacedSpan()
-	if refusal != nil || !isReplaced {
-		return result.State, nil
+	if number := step.State.Manifest.Deletions.GetLast(); number > step.Previous.Manifest.Deletions.GetLast() {
+		return number
 	}
-	var loadedSpans []keyspace.Span
-	for reference := range result.State.Manifest.Clip(span).ListReferences() {
-		loadedSpans = append(loadedSpans, reference.Span)
-	}
-	return result.State, span.ListGaps(loadedSpans)
+	return 0
 }
