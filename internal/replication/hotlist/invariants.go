@@ -50,11 +50,12 @@ func checkEviction(before, after List, durable *rangestate.State) error {
 	if !slices.Equal(after.References, before.References[:keptCount]) {
 		return errors.New("an eviction removes a hot reference that is not among the oldest")
 	}
-	evicted := before.References[keptCount:]
-	if count := CountEvictable(evicted, durable); count < len(evicted) {
-		reference := &evicted[len(evicted)-1-count]
-		return fmt.Errorf("range %d evicts generation %d in %s, which its checkpoint does not show as uploaded",
-			durable.Descriptor.ID, reference.Generation, reference.Span)
+	// This does not call CountEvictable, on which the eviction itself rests.
+	for _, reference := range before.References[keptCount:] {
+		if !durable.Descriptor.Span.ContainsSpan(reference.Span) || !durable.IsUploaded(reference.Generation, reference.Span) {
+			return fmt.Errorf("range %d evicts generation %d in %s, which its checkpoint does not show as uploaded",
+				durable.Descriptor.ID, reference.Generation, reference.Span)
+		}
 	}
 	return nil
 }
