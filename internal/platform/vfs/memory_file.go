@@ -157,6 +157,10 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 
 // WriteDirect has the faults of a buffered write, which include those of a direct one.
 func (f *memoryFile) WriteDirect(data []byte, offset int64, durability Durability) error {
+	// The address is left out, since it would differ between the runs of a seed.
+	if (int64(len(data))|offset)%BlockSize != 0 {
+		return errors.ErrUnsupported
+	}
 	_, err := f.WriteAt(data, offset)
 	if errors.Is(err, ErrNoSpace) {
 		return errors.ErrUnsupported

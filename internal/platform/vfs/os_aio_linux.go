@@ -117,5 +117,3 @@ func (c *aioContext) waitForResult() int64 {
 		}
 	}
 }
-
-func getAddress(data []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(data))) }

@@ -10,7 +10,7 @@ import (
 )
 
 func (f *osFile) WriteDirect(data []byte, offset int64, durability Durability) error {
-	if len(data) == 0 || (getAddress(data)|uintptr(len(data))|uintptr(offset))%SectorSize != 0 {
+	if !isAligned(data, offset) {
 		return errors.ErrUnsupported
 	}
 	direct := f.getDirectFile(durability)

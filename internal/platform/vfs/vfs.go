@@ -4,6 +4,7 @@ package vfs
 import (
 	"errors"
 	"io"
+	"unsafe"
 )
 
 // ErrNoSpace is wrapped by the error of a write to a full disk.
@@ -41,6 +42,19 @@ type FileStatus struct {
 	Size        int64
 }
 
+// AlignBuffer returns an empty slice of the capacity of buffer that starts at an address fit for File.WriteDirect.
+// That capacity must be at least BlockSize.
+func AlignBuffer(buffer []byte) []byte {
+	skippedBytes := -getAddress(buffer) % BlockSize
+	return buffer[skippedBytes:skippedBytes]
+}
+
+func getAddress(data []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(data))) }
+
+func isAligned(data []byte, offset int64) bool {
+	return len(data) > 0 && (getAddress(data)|uintptr(len(data))|uintptr(offset))%BlockSize == 0
+}
+
 // Durability says whether a direct write includes a sync.
 type Durability bool
 
@@ -66,7 +80,7 @@ type File interface {
 	WriteBack(offset, length int64) error
 	// WriteDirect writes data to the disk without a copy in the page cache, and waits. After errors.ErrUnsupported the
 	// caller must write all of data with WriteAt. That is the result if the disk is full, or if the address, length or
-	// offset is not a multiple of its sector size.
+	// offset is not a multiple of BlockSize, which is the largest common sector size.
 	WriteDirect(data []byte, offset int64, durability Durability) error
 	// NewResidentReader returns a reader that is valid until Close.
 	NewResidentReader() ResidentReader

@@ -83,9 +83,11 @@ func (p *segmentParser) getRecords(group []byte) (_ []byte, err error) {
 	return p.records, nil
 }
 
+func getMaxSectorBytes(groupSize int) int { return (groupSize/sectorPayloadSize + 1) * vfs.SectorSize }
+
 // appendSectors appends the sectors of a group that will be written at offset.
 func appendSectors(buffer, group []byte, number segmentNumber, offset int64) []byte {
-	buffer = bytepool.Grow(buffer, (len(group)/sectorPayloadSize+1)*vfs.SectorSize)
+	buffer = bytepool.Grow(buffer, getMaxSectorBytes(len(group)))
 	var sector [vfs.SectorSize]byte
 	binary.LittleEndian.PutUint32(sector[4:], uint32(number))
 	binary.LittleEndian.PutUint32(sector[8:], uint32(offset/vfs.SectorSize))

@@ -94,12 +94,12 @@ type Log struct {
 
 	writerSignal, maintenanceSignal sched.Signal
 	syncCount, writtenBytes         prometheus.Counter
-	syncSeconds                     prometheus.Counter
+	syncSeconds, fallbackCount      prometheus.Counter
 
 	erasedCount                   atomic.Int32
 	syncedSequence                atomic.Uint64
 	allocatedBytes, unsyncedBytes atomic.Int64
-	closedBytes                   atomic.Int64
+	closedBytes, spareBytes       atomic.Int64
 	segmentSize, recyclingLimit   atomic.Int64
 
 	mutex        sync.Mutex
@@ -170,6 +170,8 @@ func (l *Log) registerMetrics() {
 	l.syncCount = factory.NewCounter(prometheus.CounterOpts(newOptions("syncs_total", "Groups written and synced.")))
 	l.syncSeconds = factory.NewCounter(prometheus.CounterOpts(newOptions("sync_seconds_total", "Time spent writing and syncing groups.")))
 	l.writtenBytes = factory.NewCounter(prometheus.CounterOpts(newOptions("written_bytes_total", "Bytes written, with sector headers and padding.")))
+	l.fallbackCount = factory.NewCounter(prometheus.CounterOpts(newOptions("direct_write_fallbacks_total",
+		"Groups written through the page cache because the file system refused a direct write.")))
 	factory.NewGaugeFunc(prometheus.GaugeOpts(newOptions("allocated_bytes", "Size of all segment files, spares included.")),
 		func() float64 { return float64(l.GetAllocatedBytes()) })
 }
@@ -286,6 +288,9 @@ func (l *Log) GetClosedBytes() int64 { return l.closedBytes.Load() }
 
 // GetAllocatedBytes returns the size of all segment files. A fully truncated log keeps MaxSpareCount+2 of them, or its recycling limit.
 func (l *Log) GetAllocatedBytes() int64 { return l.allocatedBytes.Load() }
+
+// GetSpareBytes returns the size of the spares that only the recycling limit keeps.
+func (l *Log) GetSpareBytes() int64 { return l.spareBytes.Load() }
 
 // GetUnsyncedBytes returns the size of the records that are not durable yet.
 func (l *Log) GetUnsyncedBytes() int64 { return l.unsyncedBytes.Load() }

@@ -39,7 +39,16 @@ func (l *Log) updateDirectory() error {
 		l.mutex.Unlock()
 		l.writerSignal.Notify()
 	}
+	l.measureSpares()
 	return nil
+}
+
+func (l *Log) measureSpares() {
+	var byteCount int64
+	for _, s := range l.spares[min(l.options.MaxSpareCount, len(l.spares)):] {
+		byteCount += s.fileSize
+	}
+	l.spareBytes.Store(byteCount)
 }
 
 // IsMaintenancePending reports whether truncated segments are not freed yet, or the active segment has no successor and so cannot be closed.

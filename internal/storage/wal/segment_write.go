@@ -28,13 +28,18 @@ func (l *Log) padSectors(sectors []byte, offset int64) []byte {
 	return padded
 }
 
-// writeSynced makes sectors durable at offset of s. The caller holds fileMutex.
-func (l *Log) writeSynced(s *segment, sectors []byte, offset int64) error {
+// writeSynced makes sectors durable at offset of s. blocks is the whole blocks around them. The caller holds fileMutex.
+func (l *Log) writeSynced(s *segment, sectors, blocks []byte, offset int64) error {
 	// The write would hide a truncation from RestoreFiles.
 	if s.isTruncated(s.file) {
 		l.markErased(s)
 	}
-	if offset+int64(len(sectors)) > s.fileSize {
+	if blockOffset := offset - offset%vfs.BlockSize; blockOffset+int64(len(blocks)) <= s.fileSize {
+		if err := s.file.WriteDirect(blocks, blockOffset, vfs.Synced); !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
+		l.fallbackCount.Inc()
+	} else if offset+int64(len(sectors)) > s.fileSize {
 		// A direct write gains nothing here: it blocks its thread if it extends the file.
 		if padded := l.padSectors(sectors, offset); padded != nil {
 			defer bytepool.Recycle(padded)
@@ -47,8 +52,6 @@ func (l *Log) writeSynced(s *segment, sectors []byte, offset int64) error {
 		if err := s.file.Truncate(s.fileSize); err != nil {
 			return err
 		}
-	} else if err := s.file.WriteDirect(sectors, offset, vfs.Synced); !errors.Is(err, errors.ErrUnsupported) {
-		return err
 	}
 	if _, err := s.file.WriteAt(sectors, offset); err != nil {
 		return err

@@ -1,8 +1,13 @@
 package wal
 
 import (
+	"errors"
+	"math/rand/v2"
 	"testing"
 	"time"
+	"unsafe"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
@@ -47,5 +52,83 @@ func TestPaddedSegmentsSurvivePowerLossesAndFailedSyncs(t *testing.T) {
 				t.Errorf("seed %d synced only %d records", seed, model.synced)
 			}
 		}))
+	}
+}
+
+// directRecorder counts direct writes, and those that a disk with sectors of vfs.BlockSize would refuse.
+type directRecorder struct {
+	vfs.FS
+	isUnsupported              bool
+	writeCount, unalignedCount int
+}
+
+type recordedFile struct {
+	vfs.File
+	recorder *directRecorder
+}
+
+func (r *directRecorder) Create(name string) (vfs.File, error) {
+	file, err := r.FS.Create(name)
+	return recordedFile{file, r}, err
+}
+
+func (r *directRecorder) Open(name string) (vfs.File, error) {
+	file, err := r.FS.Open(name)
+	return recordedFile{file, r}, err
+}
+
+func (f recordedFile) WriteDirect(data []byte, offset int64, durability vfs.Durability) error {
+	f.recorder.writeCount++
+	if address := int64(uintptr(unsafe.Pointer(&data[0]))); (address|int64(len(data))|offset)%vfs.BlockSize != 0 {
+		f.recorder.unalignedCount++
+	}
+	if f.recorder.isUnsupported {
+		return errors.ErrUnsupported
+	}
+	return f.File.WriteDirect(data, offset, durability)
+}
+
+func readCounter(t *testing.T, registry *prometheus.Registry, name string) float64 {
+	families, err := registry.Gather()
+	requireNoError(t, err)
+	for _, family := range families {
+		if family.GetName() == name {
+			return family.GetMetric()[0].GetCounter().GetValue()
+		}
+	}
+	t.Fatalf("no metric is named %s", name)
+	return 0
+}
+
+func TestDirectWritesFitLargeSectorsAndFallbacksAreCounted(t *testing.T) {
+	for _, isUnsupported := range []bool{false, true} {
+		err := sched.NewSimulation(1).Run(func(p *sched.Process) {
+			disk, random := &directRecorder{FS: vfs.NewMemory(p), isUnsupported: isUnsupported}, rand.New(rand.NewPCG(1, 1))
+			options, registry := newPaddedOptions(disk, p), prometheus.NewRegistry()
+			options.Metrics = registry
+			log, err := Open(options, ignoreRecord)
+			const recordCount = 300
+			for range recordCount {
+				if err == nil {
+					err = log.WaitSynced(log.Append(make([]byte, random.IntN(900))))
+				}
+			}
+			if err != nil || disk.writeCount < recordCount/2 || disk.unalignedCount > 0 {
+				t.Fatalf("%d of %d direct writes are unaligned; error is %v", disk.unalignedCount, disk.writeCount, err)
+			}
+			expectedCount := 0
+			if isUnsupported {
+				expectedCount = disk.writeCount
+			}
+			if actual := readCounter(t, registry, "tierkv_wal_direct_write_fallbacks_total"); actual != float64(expectedCount) {
+				t.Errorf("%v fallbacks were counted, expected %d", actual, expectedCount)
+			}
+			if records, err := readLog(p, disk); err != nil || len(records) != recordCount {
+				t.Errorf("recovery found %d records; error is %v", len(records), err)
+			}
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
 	}
 }

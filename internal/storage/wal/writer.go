@@ -7,6 +7,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/bytepool"
 	"github.com/curlew-grid/tierkv/internal/base/compression"
 	"github.com/curlew-grid/tierkv/internal/platform/parallelism"
+	"github.com/curlew-grid/tierkv/internal/platform/vfs"
 )
 
 // fullGroupBytes is the size at which writing a group costs far more than syncing it.
@@ -14,10 +15,14 @@ const fullGroupBytes = 1 << 20
 
 // writer is the state of the task that writes and syncs groups.
 type writer struct {
-	log                        *Log
-	active                     *segment
-	offset                     int64
-	group, compressed, sectors []byte
+	log               *Log
+	active            *segment
+	offset            int64
+	group, compressed []byte
+	// sectors is the last group, within the memory of blocks.
+	sectors, blocks []byte
+	// lastBlock holds the synced sectors from the last multiple of vfs.BlockSize up to offset.
+	lastBlock [vfs.BlockSize]byte
 	// recordedSequence is the log's retainedSequence as of the last trailer.
 	recordedSequence Sequence
 	backoff          compression.Backoff
@@ -85,7 +90,7 @@ func (w *writer) syncGroup(retained Sequence) error {
 		}
 		w.backoff.RecordResult(len(w.group), len(stored))
 	}
-	w.sectors = appendSectors(w.sectors[:0], stored, w.active.number, w.offset)
+	blocks := w.fillBlocks(stored)
 	if setTrailer(w.sectors, len(stored), retained) {
 		w.recordedSequence = retained
 	} else if retained > w.recordedSequence {
@@ -95,7 +100,23 @@ func (w *writer) syncGroup(retained Sequence) error {
 	defer w.log.fileMutex.Unlock()
 	offset := w.offset
 	w.offset += int64(len(w.sectors))
-	return w.log.writeSynced(w.active, w.sectors, offset)
+	copy(w.lastBlock[:], blocks[len(blocks)-vfs.BlockSize:])
+	return w.log.writeSynced(w.active, w.sectors, blocks, offset)
+}
+
+// fillBlocks sets w.sectors, and returns the aligned blocks that hold them, since a disk may have no smaller sectors.
+// They repeat the synced sectors of the first block, as a buffered write would, and end in zeros.
+func (w *writer) fillBlocks(group []byte) (blocks []byte) {
+	start := int(w.offset % vfs.BlockSize)
+	// The alignment, the repeated sectors and the zeros each take less than a block.
+	w.blocks = bytepool.Grow(w.blocks[:0], getMaxSectorBytes(len(group))+3*vfs.BlockSize)
+	blocks = append(vfs.AlignBuffer(w.blocks), w.lastBlock[:start]...)
+	blocks = appendSectors(blocks, group, w.active.number, w.offset)
+	end := len(blocks)
+	blocks = blocks[:(end+vfs.BlockSize-1)/vfs.BlockSize*vfs.BlockSize]
+	clear(blocks[end:])
+	w.sectors = blocks[start:end]
+	return blocks
 }
 
 func (w *writer) publishGroup(last Sequence) {
@@ -114,7 +135,9 @@ func (w *writer) publishGroup(last Sequence) {
 	}
 	l.syncCount.Inc()
 	l.writtenBytes.Add(float64(len(w.sectors)))
-	w.group, w.compressed, w.sectors = append(bytepool.Reset(w.group), make([]byte, groupHeaderSize)...), bytepool.Reset(w.compressed), bytepool.Reset(w.sectors)
+	w.group = append(bytepool.Reset(w.group), make([]byte, groupHeaderSize)...)
+	w.compressed = bytepool.Reset(w.compressed)
+	w.blocks, w.sectors = bytepool.Reset(w.blocks), nil
 }
 
 // rotateIfFull never waits for a directory sync: until the next segment is prepared, the active one keeps growing.
