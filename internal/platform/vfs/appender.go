@@ -19,16 +19,8 @@ type Appender struct {
 // NewAppender returns an Appender for an empty file.
 func NewAppender(file File) *Appender { return &Appender{file: file} }
 
-// NewOverwritingAppender returns an Appender for a file of fileSize obsolete bytes. The caller ends with TrimFile.
-func NewOverwritingAppender(file File, fileSize int64) *Appender {
-	return &Appender{file: file, fileSize: fileSize}
-}
-
 // GetFileSize returns the size that the file has unless another process has changed it.
 func (a *Appender) GetFileSize() int64 { return a.fileSize }
-
-// TrimFile removes the bytes after the written ones.
-func (a *Appender) TrimFile() error { return a.setFileSize(a.size) }
 
 func (a *Appender) setFileSize(size int64) error {
 	err := a.file.Truncate(size)

@@ -19,8 +19,8 @@ func (m *Manager) measureFiles() diskbudget.Files {
 		FixedBytes: m.Checkpoints.GetAllocatedBytes() + m.Ballast.GetSize(), CacheLimit: blockBytes + metadataBytes,
 		TableBytes: tableBytes - releasedBytes, ReleasedBytes: releasedBytes, MemtableBytes: m.budget.memtableBytes.Load(),
 		WALBytes: m.log.GetAllocatedBytes() + m.log.GetUnsyncedBytes(), ClosedWALBytes: m.log.GetClosedBytes(),
-		SpareTableBytes: min(m.engine.GetDeferredBytes(), releasedBytes),
-		IsBallastInUse:  m.Ballast.IsInUse(), SpareBallastBytes: m.Ballast.GetSpareBytes(),
+		SpareTableBytes: min(m.engine.GetDeferredBytes(), releasedBytes), SpareWALBytes: m.log.GetSpareBytes(),
+		IsBallastInUse: m.Ballast.IsInUse(), SpareBallastBytes: m.Ballast.GetSpareBytes(),
 	}
 	if reader := m.getRangeReader(); reader != nil {
 		files.CacheBytes = reader.GetAllocatedBytes()

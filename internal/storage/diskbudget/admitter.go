@@ -43,7 +43,11 @@ func (a *Admitter) admitEntry(byteCount, level int64) bool {
 	peakBytes := b.fileBytes.Load() + sumPromisedBytes(b.reservedBytes.Load(), admittedBytes, b.unappliedBytes.Load())
 	// Without the cap, the largest value would never fit a disk of a dozen MiB, and a range that needs it would stop.
 	neededBytes := min(admittedCopyCount*byteCount, limit/3)
-	if 100*peakBytes >= limit*level || 100*(peakBytes+neededBytes) > limit*(peakLevel+margin) {
+	expectedBytes := peakBytes - b.overlapBytes.Load()
+	isAtLevel := 100*expectedBytes >= limit*level
+	isTooLarge := 100*(expectedBytes+neededBytes) > limit*(peakLevel+margin)
+	needsSpares := 100*(peakBytes+neededBytes) > limit*maxPeakLevel
+	if isAtLevel || isTooLarge || needsSpares {
 		b.refusedBytes.Store(max(neededBytes, 1))
 		b.refusal.setDuration(b.shortageDuration)
 		return false
@@ -71,7 +75,7 @@ func (a *Admitter) HasTailSpace(memberLimit int64) bool {
 // SettleBatch replaces the batch's reservations by the growth of the unapplied logs, once its entries are in the WAL.
 func (a *Admitter) SettleBatch(logGrowth int64) {
 	if b := a.budget; a.sharedBytes != 0 || logGrowth != 0 {
-		b.fileBytes.Store(new(b.measureFiles()).getTotalBytes())
+		b.recordFiles(b.measureFiles())
 		b.unappliedBytes.Add(logGrowth)
 		b.admittedBytes.Add(-a.sharedBytes)
 	}

@@ -29,13 +29,14 @@ type Budget struct {
 	// These are the fields of Usage.
 	limit, capacity, backlogBytes, evictableBytes, overheadBytes atomic.Int64
 	admittedBytes, unappliedBytes, reservedBytes, refusedBytes   atomic.Int64
+	deniedBytes                                                  atomic.Int64
 	// These are from the last MeasureUsage, which is too slow for each write.
-	fileBytes                     atomic.Int64
+	fileBytes, overlapBytes       atomic.Int64
 	state                         atomic.Uint32
 	hasReserve, isNearPassingPeak atomic.Bool
 
-	shortages                                    [OutOfSpace + 1]countdown
-	refusal, upload, bucketResponse, passingPeak countdown
+	shortages                                            [OutOfSpace + 1]countdown
+	refusal, denial, upload, bucketResponse, passingPeak countdown
 }
 
 // New returns a budget without a limit yet. Refused work must be retried within shortageDuration.
@@ -70,12 +71,15 @@ func (b *Budget) MeasureUsage() Usage {
 	if b.refusal.isRunning() {
 		usage.RefusedBytes = b.refusedBytes.Load()
 	}
+	if b.denial.isRunning() {
+		usage.DeniedBytes = b.deniedBytes.Load()
+	}
 	for state := range b.shortages {
 		if b.shortages[state].isRunning() {
 			usage.Shortage = State(state)
 		}
 	}
-	b.fileBytes.Store(usage.getTotalBytes())
+	b.recordFiles(usage.Files)
 	b.state.Store(uint32(usage.GetState()))
 	b.hasReserve.Store(usage.hasReserve())
 	if !usage.isNearPassingPeak() {
@@ -84,6 +88,11 @@ func (b *Budget) MeasureUsage() Usage {
 		b.passingPeak.setDuration(maxPassingPeakDuration)
 	}
 	return usage
+}
+
+func (b *Budget) recordFiles(files Files) {
+	b.fileBytes.Store(files.getTotalBytes())
+	b.overlapBytes.Store(files.getOverlapBytes(b.GetLimit()))
 }
 
 // IsNearPassingPeak reports whether entries that can wait should, as of the last MeasureUsage.
@@ -103,6 +112,7 @@ func (b *Budget) ReportShortage(state State) { b.shortages[state].setDuration(b.
 // AdvanceTime lets the reported events expire.
 func (b *Budget) AdvanceTime(elapsed time.Duration) {
 	b.refusal.advanceTime(elapsed)
+	b.denial.advanceTime(elapsed)
 	b.upload.advanceTime(elapsed)
 	b.passingPeak.advanceTime(elapsed)
 	b.bucketResponse.advanceTime(elapsed)
@@ -118,13 +128,26 @@ func (b *Budget) ReserveOptional(byteCount int64) bool {
 
 // ReserveSnapshot promises space to a snapshot whose installation will free replacedBytes.
 func (b *Budget) ReserveSnapshot(byteCount, replacedBytes int64) bool {
-	return b.reserveSpace(byteCount, func(usage *Usage) bool { return usage.canHoldSnapshot(byteCount, replacedBytes) })
+	isReserved := b.reserveSpace(byteCount, func(usage *Usage) bool { return usage.canHoldSnapshot(byteCount, replacedBytes) })
+	if !isReserved {
+		b.recordDenial(byteCount)
+	}
+	return isReserved
+}
+
+// recordDenial makes the spares give way to the next attempt of a reservation.
+func (b *Budget) recordDenial(byteCount int64) {
+	b.deniedBytes.Store(byteCount)
+	b.denial.setDuration(b.shortageDuration)
 }
 
 // ReserveReplacement promises up to maxBytes to a file whose completion frees about as much, and returns the promised bytes.
 func (b *Budget) ReserveReplacement(maxBytes int64) int64 {
 	usage := b.MeasureUsage()
 	byteCount := min(maxBytes, usage.getShare(peakLevel+margin)-usage.getPeakBytes())
+	if byteCount < maxBytes {
+		b.recordDenial(maxBytes)
+	}
 	if byteCount <= 0 || !b.ReserveSnapshot(byteCount, byteCount) {
 		return 0
 	}

@@ -13,6 +13,8 @@ const (
 	// margin separates the kinds of work at a level: what can wait stops one margin before clients' writes, and what
 	// completes admitted writes goes on for one or two more. The rest of the limit is for votes, commands and checkpoints.
 	margin = 4
+	// No work takes the peak above maxPeakLevel, even if no flush can overwrite a spare.
+	maxPeakLevel = peakLevel + 2*margin
 )
 
 const (
@@ -53,7 +55,9 @@ type Files struct {
 	SpareTableBytes int64
 	// WALBytes includes the closed segments and the records that are not written yet.
 	WALBytes, ClosedWALBytes int64
-	IsBallastInUse           bool
+	// SpareWALBytes is the part of WALBytes that stays as long as GetWALRecyclingLimit allows.
+	SpareWALBytes  int64
+	IsBallastInUse bool
 	// SpareBallastBytes is the part of the ballast that votes, commands and checkpoints can do without.
 	SpareBallastBytes int64
 }
@@ -74,6 +78,8 @@ type Usage struct {
 	ReservedBytes int64
 	// RefusedBytes is the space that a recently refused write needed. A large one can lack space below every level.
 	RefusedBytes int64
+	// DeniedBytes is the space that a recently refused snapshot or replacement needed.
+	DeniedBytes int64
 	// Shortage is the least state that recently refused work calls for.
 	Shortage State
 }
@@ -119,7 +125,7 @@ func (u *Usage) CanMoveUnapplied() bool {
 
 // getLastingBytes returns the peak bytes that remain after flushes and the work in progress.
 func (u *Usage) getLastingBytes() int64 {
-	return u.getPeakBytes() - u.GetFreeableWALBytes() - u.ReservedBytes - u.ReleasedBytes
+	return u.getPeakBytes() - u.GetFreeableWALBytes() - u.ReservedBytes - u.ReleasedBytes - u.SpareWALBytes
 }
 
 // getTableLimit returns the retained bytes that are left for tables and memtables.
@@ -173,7 +179,8 @@ func (u *Usage) CanHoldMoreRanges(liveBytes, growthBytes int64) bool {
 func (u *Usage) isNearPassingPeak() bool {
 	// The budgets of the WAL and of the spares keep a busy node up to 4% and 2% below peakLevel.
 	peakBytes := u.getPeakBytes()
-	isNear := peakBytes-u.SpareTableBytes >= u.getShare(peakLevel-margin+1) || peakBytes >= u.getShare(peakLevel-1)
+	isNear := peakBytes-u.SpareTableBytes-u.SpareWALBytes >= u.getShare(peakLevel-margin+1) ||
+		peakBytes-u.getOverlapBytes(u.Limit) >= u.getShare(peakLevel-1)
 	return isNear && u.getLastingBytes() < u.getShare(peakLevel-margin) && u.GetState() < AtLimit
 }
 
@@ -191,7 +198,7 @@ func (u *Usage) GetWALLimit() int64 {
 		// Tables are smaller than memtables. But writes still arrive, and a limit of zero would flush all for each segment.
 		limit /= 4
 	}
-	otherBytes := u.getPeakBytes() - u.GetFreeableWALBytes() - u.SpareTableBytes + u.RefusedBytes
+	otherBytes := u.getPeakBytes() - u.GetFreeableWALBytes() - u.SpareTableBytes - u.SpareWALBytes + u.RefusedBytes
 	return min(limit, max(u.getShare(peakLevel-margin)-otherBytes, 0))
 }
 
@@ -238,12 +245,12 @@ func (u *Usage) IsEvictionUrgent() bool {
 
 func (u *Usage) canHoldOptionalWork() bool {
 	return u.getStoredBytes()+u.ReservedBytes <= u.getShare(retainedLevel-margin) &&
-		u.getPeakBytes() <= u.getShare(peakLevel)
+		u.getPeakBytes()-u.getOverlapBytes(u.Limit) <= u.getShare(peakLevel)
 }
 
 func (u *Usage) canHoldSnapshot(byteCount, replacedBytes int64) bool {
 	// A snapshot that replaces more than it brings is how a full node frees space.
-	return u.getPeakBytes() <= u.getShare(peakLevel+2*margin) &&
+	return u.getPeakBytes() <= u.getShare(maxPeakLevel) &&
 		(byteCount <= replacedBytes || u.getRetainedBytes()+u.ReservedBytes-replacedBytes <= u.getShare(retainedLevel))
 }
 

@@ -123,7 +123,7 @@ func (s *Store) measureSource(file *hotFile, handle vfs.File) (fileSource, error
 		source.intactSize = min(status.Size, file.intactSize)
 	}
 	for _, live := range s.listLiveTables(file) {
-		if live.getEnd() <= source.intactSize {
+		if live.end <= source.intactSize {
 			continue
 		}
 		if err := table.VerifyTable(live.info, io.NewSectionReader(handle, live.offset, live.info.Size)); errors.Is(err, codec.ErrCorrupt) {
@@ -131,7 +131,7 @@ func (s *Store) measureSource(file *hotFile, handle vfs.File) (fileSource, error
 		} else if err != nil {
 			return source, err
 		}
-		source.intactSize = live.getEnd()
+		source.intactSize = live.end
 	}
 	// The last tables may have been released since the caller computed its required size.
 	source.intactSize = status.Size

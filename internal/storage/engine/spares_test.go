@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,6 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
+	"github.com/curlew-grid/tierkv/internal/storage/table"
 )
 
 // largeEntryCount entries of createEntries make a large table.
@@ -23,7 +26,7 @@ func tryFlushTables(store *Store, tables ...map[string]string) (versions []*Vers
 			dataBytes += int64(len(key) + len(value))
 		}
 	}
-	writer, err := store.NewFlushWriter(dataBytes)
+	writer, err := store.NewFlushWriter(dataBytes, len(tables) == 3)
 	if err != nil {
 		return nil, err
 	}
@@ -66,48 +69,160 @@ func runWithSpares(t *testing.T, test func(store *Store, disk *vfs.Memory, limit
 	})
 }
 
-func getInodeNumber(t *testing.T, store *Store, version *Version) uint64 {
-	status, err := store.options.FS.GetFileStatus("hot/" + version.GetReferences()[0].File.GetFileName())
-	requireNoError(t, err)
-	return status.InodeNumber
+func getPosition(version *Version) TablePosition {
+	return version.GetReferences()[0].GetTablePosition()
 }
 
-func TestFlushOverwritesTheSpareOfItsSize(t *testing.T) {
-	for _, addedCount := range []int{-1500, 0, 1501} {
+func TestSteadyFlushesNeitherAllocateNorFree(t *testing.T) {
+	runWithSpares(t, func(store *Store, disk *vfs.Memory, _ *int64) {
+		flushTables(t, store, createEntries(largeEntryCount, 0))
+		var versions []*Version
+		var tables []map[string]string
+		for seed := range uint64(30) {
+			entries := createEntries(largeEntryCount+int(seed%5)*300, seed)
+			versions, tables = append(versions, flushTables(t, store, entries)...), append(tables, entries)
+			if len(versions) > 4 {
+				requireNoError(t, compareVersion(versions[0], tables[0]))
+				releaseAndWait(store, versions[0])
+				versions, tables = versions[1:], tables[1:]
+			}
+		}
+		allocatedBytes, liveBytes := disk.GetAllocatedBytes(), store.GetLiveBytes()
+		if store.freedBytes.Load() != 0 || allocatedBytes > 2*liveBytes || allocatedBytes != store.GetAllocatedBytes() {
+			t.Errorf("%d bytes were freed; the disk has %d bytes, the store counts %d, and %d are live",
+				store.freedBytes.Load(), allocatedBytes, store.GetAllocatedBytes(), liveBytes)
+		}
+	})
+}
+
+// The pages of a dead table stay in the cache if its root was evicted first.
+func TestTableAtAReusedPositionSharesNoCachedPage(t *testing.T) {
+	runWithSpares(t, func(store *Store, _ *vfs.Memory, _ *int64) {
+		first, second := createEntries(largeEntryCount, 1), createEntries(largeEntryCount-500, 2)
+		dead := flushTables(t, store, first)[0]
+		position, deadKey := getPosition(dead), store.findTables(dead.GetReferences(), 0)[0].getPageKey(table.Block{})
+		requireNoError(t, compareVersion(dead, first))
+		releaseAndWait(store, dead)
+		added := flushTables(t, store, second)[0]
+		addedKey := store.findTables(added.GetReferences(), 0)[0].getPageKey(table.Block{})
+		if getPosition(added) != position || addedKey == deadKey {
+			t.Errorf("position is %v and page key is %v, expected %v and another key", getPosition(added), addedKey, position)
+		}
+		requireNoError(t, compareVersion(added, second))
+	})
+}
+
+func TestFlushLeavesHeldTablesAndOtherRolesAlone(t *testing.T) {
+	runWithSpares(t, func(store *Store, _ *vfs.Memory, _ *int64) {
+		large, small := createEntries(largeEntryCount, 1), createEntries(10, 2)
+		versions := flushTables(t, store, small, large, small, large)
+		deadPosition := getPosition(versions[1])
+		releaseAndWait(store, versions[1], versions[3])
+		if follower := flushTables(t, store, small, small, small)[0]; getPosition(follower).File == deadPosition.File {
+			t.Errorf("a direct flush went into file %d, which has cached tables", deadPosition.File)
+		}
+		expected := TablePosition{deadPosition.File, roundUpToPage(deadPosition.Offset)}
+		half := createEntries(largeEntryCount/2, 3)
+		added := flushTables(t, store, half, half, half, half)
+		if !slices.ContainsFunc(added, func(version *Version) bool { return getPosition(version) == expected }) {
+			t.Errorf("no table is at %v", expected)
+		}
+		for _, version := range added {
+			requireNoError(t, compareVersion(version, half))
+		}
+		requireNoError(t, errors.Join(compareVersion(versions[0], small), compareVersion(versions[2], small)))
+	})
+}
+
+// createMarkedEntries returns values that are stored as they are, and the first of them.
+func createMarkedEntries(count int, seed uint64) (entries map[string]string, marker []byte) {
+	entries = map[string]string{}
+	random := rand.NewChaCha8([32]byte{byte(seed)})
+	for index := range count {
+		value := make([]byte, 1000)
+		_, _ = random.Read(value)
+		entries[fmt.Sprintf("k%06d", index)] = string(value)
+	}
+	return entries, []byte(entries[fmt.Sprintf("k%06d", count/2)][100:200])
+}
+
+func isOnDisk(t *testing.T, disk *vfs.Memory, marker []byte) bool {
+	return slices.ContainsFunc(disk.ListFiles(), func(file vfs.FileInfo) bool {
+		data, err := vfs.ReadFile(disk, file.Name)
+		requireNoError(t, err)
+		return bytes.Contains(data, marker)
+	})
+}
+
+func TestUnusableExtentIsFreedWithinMaxDeferral(t *testing.T) {
+	for _, delay := range []time.Duration{0, sweepInterval - time.Second, sweepInterval + time.Second} {
 		runWithSpares(t, func(store *Store, disk *vfs.Memory, _ *int64) {
-			larger, fitting := flushTables(t, store, createEntries(4*largeEntryCount, 1))[0], flushTables(t, store, createEntries(largeEntryCount, 2))[0]
-			expectedNumber := getInodeNumber(t, store, fitting)
-			releaseAndWait(store, larger, fitting)
-			if store.GetReleasedBytes() != disk.GetAllocatedBytes() {
-				t.Errorf("%d of the spares' %d bytes count as released", store.GetReleasedBytes(), disk.GetAllocatedBytes())
+			large, _ := createMarkedEntries(300, 1)
+			small, marker := createMarkedEntries(20, 2)
+			current := flushTables(t, store, large)
+			versions := flushTables(t, store, large, small, large, large)
+			flushFor := func(duration time.Duration) {
+				for end := store.options.Scheduler.Now().Add(duration); store.options.Scheduler.Now().Before(end); {
+					releaseAndWait(store, current...)
+					current = flushTables(t, store, large)
+				}
 			}
-			entries := createEntries(largeEntryCount+addedCount, 3)
-			added := flushTables(t, store, entries)[0]
-			if actual := getInodeNumber(t, store, added); actual != expectedNumber {
-				t.Errorf("the flush wrote inode %d, expected %d", actual, expectedNumber)
+			flushFor(delay)
+			releaseAndWait(store, versions[1])
+			if !isOnDisk(t, disk, marker) {
+				t.Fatal("the dead table was freed at once")
 			}
-			if small := flushTables(t, store, createEntries(10, 4))[0]; len(store.deferredFiles) == 0 {
-				t.Errorf("a table of %d bytes took the larger spare", small.GetReferences()[0].Bytes)
+			if flushFor(maxDeferral - time.Second); isOnDisk(t, disk, marker) {
+				t.Errorf("a table that died after %s is still on the disk", delay)
 			}
-			requireAllocatedBytes(t, store, disk, store.GetLiveBytes()+2*pageSize)
-			requireNoError(t, compareVersion(added, entries))
+			if store.freedBytes.Load() > 400<<10 {
+				t.Errorf("%d bytes were freed, expected little more than that table", store.freedBytes.Load())
+			}
+			requireNoError(t, errors.Join(compareVersion(versions[0], large), compareVersion(versions[2], large)))
 		})
 	}
 }
 
-func TestFileIsNoSpareWhileOneTableIsHeld(t *testing.T) {
+func TestEraseDeadExtents(t *testing.T) {
 	runWithSpares(t, func(store *Store, disk *vfs.Memory, _ *int64) {
-		large, small := createEntries(largeEntryCount, 1), createEntries(10, 2)
-		versions := flushTables(t, store, large, small)
-		inodeNumber, allocatedBytes := getInodeNumber(t, store, versions[0]), disk.GetAllocatedBytes()
-		if releaseAndWait(store, versions[0]); disk.GetAllocatedBytes() != allocatedBytes {
-			t.Errorf("the file has %d of its %d bytes, expected no hole yet", disk.GetAllocatedBytes(), allocatedBytes)
+		live, _ := createMarkedEntries(300, 1)
+		large, largeMarker := createMarkedEntries(300, 2)
+		tiny, tinyMarker := createMarkedEntries(1, 3)
+		versions := flushTables(t, store, live, tiny, live, large)
+		releaseAndWait(store, versions[1], versions[3])
+		if !isOnDisk(t, disk, largeMarker) || !isOnDisk(t, disk, tinyMarker) {
+			t.Fatal("a dead table was freed at once")
 		}
-		flushTables(t, store, large)
-		requireNoError(t, compareVersion(versions[1], small))
-		releaseAndWait(store, versions[1])
-		if actual := getInodeNumber(t, store, flushTables(t, store, large)[0]); actual != inodeNumber {
-			t.Errorf("the flush wrote inode %d, expected %d", actual, inodeNumber)
+		requireNoError(t, store.EraseDeadExtents())
+		crashed := disk.Clone()
+		if crashed.Crash(); isOnDisk(t, crashed, largeMarker) || isOnDisk(t, crashed, tinyMarker) {
+			t.Error("a dead table is on the disk after a power loss")
+		}
+		requireNoError(t, errors.Join(compareVersion(versions[0], live), compareVersion(versions[2], live)))
+	})
+}
+
+func TestSpareFileIsRestoredAfterADeletionDuringAFlush(t *testing.T) {
+	runWithSpares(t, func(store *Store, disk *vfs.Memory, _ *int64) {
+		entries := createEntries(largeEntryCount, 1)
+		versions := flushTables(t, store, entries, entries)
+		releaseAndWait(store, versions[0])
+		writer, err := store.NewFlushWriter(1000, false)
+		requireNoError(t, err)
+		file, checkDirectory := writer.file, func() error { return nil }
+		reference, _, err := writer.AddTable(newEntryIterator(entries), 1, keyspace.Span{}, 0)
+		requireNoError(t, errors.Join(err, disk.Remove(file.name), disk.Remove(store.getLinkPath(file))))
+		requireNoError(t, errors.Join(store.RestoreFiles(checkDirectory), writer.Finish()))
+		lists := [][]Reference{store.NewVersion([]Reference{reference}).GetReferences(), versions[1].GetReferences()}
+		writer.Close()
+		requireNoError(t, store.RestoreFiles(checkDirectory))
+		crashed := disk.Clone()
+		crashed.Crash()
+		_, reopened, err := OpenStore(Options{FS: crashed, Directory: "hot", Scheduler: store.options.Scheduler}, lists)
+		requireNoError(t, err)
+		requireNoError(t, errors.Join(compareVersion(reopened[0], entries), compareVersion(reopened[1], entries)))
+		if file.id != getPosition(versions[1]).File {
+			t.Errorf("the flush wrote file %d, expected the spare file", file.id)
 		}
 	})
 }
@@ -117,16 +232,11 @@ func TestDeferredFilesAreFreed(t *testing.T) {
 	for name, wait := range map[string]func(store *Store, limit *int64){
 		"when the limit falls": func(_ *Store, limit *int64) { *limit = 0 },
 		"when flushes stop":    func(store *Store, _ *int64) { store.options.Scheduler.Sleep(maxFlushPause) },
-		"when no flush fits": func(store *Store, _ *int64) {
-			for range maxDeferral / (maxFlushPause / 2) {
-				store.options.Scheduler.Sleep(maxFlushPause / 2)
-				flushTables(t, store, large)
-			}
-		},
 	} {
 		runWithSpares(t, func(store *Store, disk *vfs.Memory, limit *int64) {
 			releaseAndWait(store, append(flushTables(t, store, large, large, large), flushTables(t, store, large, large)[0])...)
-			if store.GetReleasedBytes() < 4*store.GetLiveBytes() {
+			// The page that a dead table shares with a live one does not count.
+			if store.GetReleasedBytes() < 4*store.GetLiveBytes()-pageSize {
 				t.Fatalf("%s: only %d bytes were deferred", name, store.GetReleasedBytes())
 			}
 			wait(store, limit)
@@ -138,7 +248,7 @@ func TestDeferredFilesAreFreed(t *testing.T) {
 	}
 }
 
-func TestFlushAvoidsASpareThatAnotherProcessChanged(t *testing.T) {
+func TestFlushAvoidsAFileThatAnotherProcessChanged(t *testing.T) {
 	for name, change := range map[string]func(disk *vfs.Memory, fileName string) error{
 		"deleted":   (*vfs.Memory).Remove,
 		"truncated": func(disk *vfs.Memory, fileName string) error { _, err := disk.Create(fileName); return err },
@@ -165,7 +275,7 @@ func TestTruncationOfAReusedFileFailsItsFlush(t *testing.T) {
 	runWithSpares(t, func(store *Store, disk *vfs.Memory, _ *int64) {
 		entries := createEntries(2*largeEntryCount, 1)
 		releaseAndWait(store, flushTables(t, store, entries)...)
-		writer, err := store.NewFlushWriter(50 * int64(len(entries)))
+		writer, err := store.NewFlushWriter(50*int64(len(entries)), false)
 		requireNoError(t, err)
 		_, _, err = writer.AddTable(newEntryIterator(createEntries(largeEntryCount, 2)), 1, keyspace.Span{}, 0)
 		_, createErr := disk.Create(writer.file.name)
@@ -203,22 +313,23 @@ func TestReusedFilesSurviveFaults(t *testing.T) {
 						t.Fatalf("seed %d, start %d: %v", seed, start, err)
 					}
 				}
-				store.SetSpareLimit(func() int64 { return random.Int64N(400 << 10) })
+				store.SetSpareLimit(func() int64 { return random.Int64N(1600 << 10) })
 				var crashed *vfs.Memory
 				var crashedLive []liveTable
 				remainingCount := random.IntN(400)
-				disk.SetFaults(vfs.Faults{Latency: time.Millisecond, ErrorRate: 0.01, BeforeOperation: func(operation vfs.Operation, _ string) error {
-					if operation == vfs.OperationRename {
-						reuseCount++
-					}
+				disk.SetFaults(vfs.Faults{Latency: time.Millisecond, ErrorRate: 0.01, BeforeOperation: func(vfs.Operation, string) error {
 					if remainingCount--; remainingCount == -1 {
 						crashed, crashedLive = disk.Clone(), slices.Clone(live)
 					}
 					return nil
 				}})
 				for crashed == nil {
-					tables := []map[string]string{createEntries(1+random.IntN(400), random.Uint64()), createEntries(1+random.IntN(200), random.Uint64())}
+					tables := []map[string]string{createEntries(1+random.IntN(1500), random.Uint64()), createEntries(1+random.IntN(200), random.Uint64())}
+					overwrittenBytes := store.overwrittenBytes.Load()
 					added, _ := tryFlushTables(store, tables...)
+					if store.overwrittenBytes.Load() > overwrittenBytes {
+						reuseCount++
+					}
 					for i := range added {
 						live = append(live, liveTable{added[i], tables[i]})
 					}
@@ -243,7 +354,7 @@ func TestReusedFilesSurviveFaults(t *testing.T) {
 		}))
 	}
 	if reuseCount < 100 {
-		t.Errorf("only %d flushes reused a file", reuseCount)
+		t.Errorf("only %d flushes overwrote a dead extent", reuseCount)
 	}
 }
 
