@@ -283,7 +283,7 @@ func serveNode(
 		authenticator = startAuthenticator(running, options.userCacheTimeout)
 	}
 	served := servedNode{running, authenticator, hasBucketCheckPassed}
-	httpHandler := server.NewHTTPHandler(running.GetMetrics(), served, statusPage)
+	httpHandler := server.NewHTTPHandler(running.GetMetrics(), served, statusPage, running.MeasureDelays)
 	if listeners.hasTLS {
 		httpHandler = server.RestrictHTTP(httpHandler, authenticator)
 	}

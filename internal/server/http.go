@@ -10,6 +10,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/curlew-grid/tierkv/internal/server/stalltrace"
 )
 
 const (
@@ -78,8 +80,11 @@ func isProbe(request *http.Request) bool {
 
 func serveLiveness(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }
 
-// NewHTTPHandler returns the handler of a node's status page, metrics, probes and profiles. statusPage gets all other paths.
-func NewHTTPHandler(metrics prometheus.Gatherer, probes Probes, statusPage http.Handler) http.Handler {
+// NewHTTPHandler returns the handler of a node's status page, metrics, probes, profiles and stall traces.
+// statusPage gets all other paths.
+func NewHTTPHandler(
+	metrics prometheus.Gatherer, probes Probes, statusPage http.Handler, measureDelays stalltrace.MeasureFunc,
+) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /", statusPage)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
@@ -98,5 +103,6 @@ func NewHTTPHandler(metrics prometheus.Gatherer, probes Probes, statusPage http.
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	mux.Handle("GET "+stalltrace.Path, stalltrace.Handler{MeasureDelays: measureDelays})
 	return mux
 }

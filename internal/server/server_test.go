@@ -167,7 +167,7 @@ func TestHTTPEndpoints(t *testing.T) {
 		{"/missing", false, http.StatusNotFound, ""},
 	} {
 		recorder := httptest.NewRecorder()
-		NewHTTPHandler(registry, servingProbes{test.isReady}, statusPage).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, test.path, nil))
+		NewHTTPHandler(registry, servingProbes{test.isReady}, statusPage, nil).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, test.path, nil))
 		if recorder.Code != test.code || !strings.Contains(recorder.Body.String(), test.content) {
 			t.Errorf("%s returned %d and %q, expected %d and %q", test.path, recorder.Code, recorder.Body, test.code, test.content)
 		}

@@ -47,3 +47,19 @@ func (m *Manager) monitorHealth() {
 		sched.SleepUntilTick(m.Scheduler, interval)
 	}
 }
+
+// MeasureDelays returns for how long the oldest event has waited for its worker, and the age of the WAL's current sync.
+func (m *Manager) MeasureDelays() (workerDelay, syncDelay time.Duration) {
+	now := m.Scheduler.Now()
+	for _, w := range m.workers {
+		w.inboxMutex.Lock()
+		if queuedAt := w.inbox.queuedAt; !queuedAt.IsZero() {
+			workerDelay = max(workerDelay, now.Sub(queuedAt))
+		}
+		w.inboxMutex.Unlock()
+	}
+	if startTime, isSyncing := m.log.GetSyncStartTime(); isSyncing {
+		syncDelay = now.Sub(startTime)
+	}
+	return workerDelay, syncDelay
+}

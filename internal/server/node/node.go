@@ -168,6 +168,14 @@ func (n *Node) GetAdmission() *admission.Controller {
 // GetMetrics returns the node's metrics.
 func (n *Node) GetMetrics() *prometheus.Registry { return n.metrics }
 
+// MeasureDelays is multiraft.Manager.MeasureDelays, or zero until the node has joined a cluster.
+func (n *Node) MeasureDelays() (workerDelay, syncDelay time.Duration) {
+	if m := n.member.Load(); m != nil {
+		return m.MeasureDelays()
+	}
+	return 0, 0
+}
+
 // GetHost returns the node's replicas, or nil until it has joined a cluster.
 func (n *Node) GetHost() nodeapi.Host {
 	if m := n.member.Load(); m != nil {
