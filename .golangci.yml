@@ -24,6 +24,10 @@ linters:
   exclusions:
     presets:
       - std-error-handling
+    rules:
+      # S2 is part of the stored and wire formats, so its successor cannot replace it.
+      - linters: [staticcheck]
+        text: S2 is superseded by
 
 formatters:
   enable:
