@@ -47,12 +47,12 @@ func writeConnectorFile(
 }
 
 // startConnector runs `tierkv kafka KIND` until the test ends.
-func startConnector(t testing.TB, kind, configPath string) *devcluster.Process {
+func startConnector(t testing.TB, kind, configPath string, commandPrefix ...string) *devcluster.Process {
 	program, err := buildProgramOnce()
 	requireNoError(t, err)
 	process := &devcluster.Process{
 		Name: kind, LogPath: filepath.Join(t.TempDir(), kind+".log"),
-		Command: []string{program, "kafka", kind, "--config", configPath, "--http-address", "127.0.0.1:0"},
+		Command: append(commandPrefix, program, "kafka", kind, "--config", configPath, "--http-address", "127.0.0.1:0"),
 	}
 	requireNoError(t, process.Start())
 	t.Cleanup(func() {
