@@ -18,70 +18,103 @@ const (
 	spanEndHeader   = "tierkv-span-end"
 )
 
-// maxSequenceDigitCount is that of a uint64.
-const maxSequenceDigitCount = 20
+const (
+	// maxSequenceDigitCount is that of a uint64.
+	maxSequenceDigitCount = 20
+	// maxGroupedCount keeps the changes in the CPU cache until they are copied.
+	maxGroupedCount = 2048
+)
 
 // recordEncoder turns the changes of one part into records. It has no I/O.
 type recordEncoder struct {
-	topic          string
-	partIndex      int
-	partitionCount int
-	// partitioner hashes a key as Kafka's Java producer does.
+	topic     string
+	partIndex int
+	// partitioner hashes the key of probe as Kafka's Java producer does.
 	partitioner kgo.TopicPartitioner
+	probe       kgo.Record
+	// groups has the puts and deletes of each partition that have no record yet.
+	groups       [][]feedmeta.Change
+	groupedCount int
+}
+
+// keyRecord is the record of a put or delete.
+type keyRecord struct {
+	kgo.Record
+	headers [1]kgo.RecordHeader
 }
 
 func newRecordEncoder(topic string, partIndex, partitionCount int) *recordEncoder {
-	return &recordEncoder{topic, partIndex, partitionCount, kgo.StickyKeyPartitioner(nil).ForTopic(topic)}
+	return &recordEncoder{
+		topic: topic, partIndex: partIndex, partitioner: kgo.StickyKeyPartitioner(nil).ForTopic(topic),
+		groups: make([][]feedmeta.Change, partitionCount),
+	}
 }
 
-// encodeChanges calls visit for each record, in order. It allocates once for all puts and deletes.
+// encodeChanges calls visit for each record, in the order of the changes within each partition.
 func (e *recordEncoder) encodeChanges(changes []feedmeta.Change, now time.Time, visit func(*kgo.Record)) {
-	records := make([]kgo.Record, len(changes))
-	headers := make([]kgo.RecordHeader, len(changes))
-	digits := make([]byte, 0, maxSequenceDigitCount*len(changes))
-	for index, change := range changes {
-		start := len(digits)
-		digits = strconv.AppendUint(digits, uint64(change.Sequence), 10)
-		headers[index] = kgo.RecordHeader{Key: sequenceHeader, Value: digits[start:]}
-		record := &records[index]
-		record.Topic = e.topic
-		record.Timestamp = now
-		record.Headers = headers[index : index+1 : index+1]
+	for _, change := range changes {
 		if change.Kind.IsSpanChange() {
-			e.encodeSpanChange(change, *record, visit)
+			e.flushGroups(now, visit)
+			e.encodeSpanChange(change, now, visit)
 			continue
 		}
-		record.Key = change.Key
-		record.Value = getRecordValue(change)
-		record.Partition = int32(e.partitioner.Partition(record, e.partitionCount))
-		visit(record)
+		e.probe.Key = change.Key
+		partitionIndex := e.partitioner.Partition(&e.probe, len(e.groups))
+		e.groups[partitionIndex] = append(e.groups[partitionIndex], change)
+		e.groupedCount++
+		if e.groupedCount == maxGroupedCount {
+			e.flushGroups(now, visit)
+		}
 	}
+	e.flushGroups(now, visit)
 }
 
-// getRecordValue keeps an empty value apart from a tombstone, whose value is nil.
-func getRecordValue(change feedmeta.Change) []byte {
-	switch {
-	case change.Kind == feedmeta.KindDelete:
-		return nil
-	case change.Value == nil:
-		return []byte{}
+// flushGroups puts each partition's records and their bytes side by side in memory. franz-go reads them much later,
+// one partition at a time, and otherwise misses the CPU cache for each (journal/kafka-source.md).
+func (e *recordEncoder) flushGroups(now time.Time, visit func(*kgo.Record)) {
+	for partitionIndex, changes := range e.groups {
+		size := 0
+		for _, change := range changes {
+			size += len(change.Key) + len(change.Value) + maxSequenceDigitCount
+		}
+		records, buffer := make([]keyRecord, len(changes)), make([]byte, 0, size)
+		takeBytes := func(extended []byte) []byte {
+			buffer = extended[len(extended):]
+			return extended
+		}
+		for index, change := range changes {
+			record := &records[index]
+			record.Key = takeBytes(append(buffer, change.Key...))
+			// Only a tombstone's value is nil.
+			if change.Kind == feedmeta.KindPut {
+				record.Value = takeBytes(append(buffer, change.Value...))
+			}
+			record.headers[0].Key = sequenceHeader
+			record.headers[0].Value = takeBytes(strconv.AppendUint(buffer, uint64(change.Sequence), 10))
+			record.Headers = record.headers[:]
+			record.Topic = e.topic
+			record.Partition = int32(partitionIndex)
+			record.Timestamp = now
+			visit(&record.Record)
+		}
+		clear(changes)
+		e.groups[partitionIndex] = changes[:0]
 	}
-	return change.Value
+	e.groupedCount = 0
 }
 
 // encodeSpanChange gives each partition a copy, since each may hold keys of the span. The key is unique, so that
 // compaction keeps the record.
-func (e *recordEncoder) encodeSpanChange(change feedmeta.Change, record kgo.Record, visit func(*kgo.Record)) {
-	record.Key = fmt.Appendf(nil, "tierkv-span/%d/%d/%s", e.partIndex+1, change.Sequence, change.Key)
-	record.Value = []byte(change.Kind.GetName())
-	record.Headers = append(record.Headers,
-		kgo.RecordHeader{Key: spanHeader, Value: record.Value},
-		kgo.RecordHeader{Key: spanStartHeader, Value: append([]byte{}, change.Key...)},
-		kgo.RecordHeader{Key: spanEndHeader, Value: append([]byte{}, change.Value...)},
-	)
-	for index := range e.partitionCount {
-		copied := record
-		copied.Partition = int32(index)
-		visit(&copied)
+func (e *recordEncoder) encodeSpanChange(change feedmeta.Change, now time.Time, visit func(*kgo.Record)) {
+	key := fmt.Appendf(nil, "tierkv-span/%d/%d/%s", e.partIndex+1, change.Sequence, change.Key)
+	value := []byte(change.Kind.GetName())
+	headers := []kgo.RecordHeader{
+		{Key: sequenceHeader, Value: strconv.AppendUint(nil, uint64(change.Sequence), 10)},
+		{Key: spanHeader, Value: value},
+		{Key: spanStartHeader, Value: append([]byte{}, change.Key...)},
+		{Key: spanEndHeader, Value: append([]byte{}, change.Value...)},
+	}
+	for index := range e.groups {
+		visit(&kgo.Record{Topic: e.topic, Partition: int32(index), Timestamp: now, Key: key, Value: value, Headers: headers})
 	}
 }
