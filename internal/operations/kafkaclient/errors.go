@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/kerr"
-	"github.com/twmb/franz-go/pkg/kgo"
 )
 
 var (
@@ -36,10 +35,4 @@ func IsFatal(err error) bool {
 		return true
 	}
 	return slices.ContainsFunc(fatalErrors, func(fatal error) bool { return errors.Is(err, fatal) })
-}
-
-// IsGroupInterruption reports whether a poll's error is the end of a session, after which the member joins again.
-func IsGroupInterruption(err error) bool {
-	_, isSessionEnd := errors.AsType[*kgo.ErrGroupSession](err)
-	return isSessionEnd && !IsFatal(err)
 }

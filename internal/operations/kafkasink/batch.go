@@ -15,6 +15,8 @@ const (
 	maxBatchRecordCount = 16 << 10
 	// maxBatchSize ends a batch early if its templates expand the records.
 	maxBatchSize = 4 << 20
+	// A batch keeps the memory of at most maxExcessFactor times its records, or times minRetainedWriteCount.
+	maxExcessFactor, minRetainedWriteCount = 8, 32
 )
 
 // batch holds the writes of consecutive records of one partition, divided into rounds. It has no I/O.
@@ -86,6 +88,10 @@ func (b *batch) loadRecords(records []*kgo.Record, stopsAtBadRecord bool) (recor
 }
 
 func (b *batch) reset(recordCount int) {
+	// Otherwise each of many partitions could keep the memory of a full batch for a few records.
+	if cap(b.writes) > maxExcessFactor*max(recordCount, minRetainedWriteCount) {
+		*b = *newBatch(b.renderer.mapping)
+	}
 	b.buffer = b.buffer[:0]
 	b.writes = slices.Grow(b.writes[:0], recordCount)
 	b.rounds = b.rounds[:0]

@@ -95,6 +95,16 @@ func TestBatchEndsAtItsSizeLimit(t *testing.T) {
 	}
 }
 
+func TestSmallBatchReleasesTheMemoryOfALargeOne(t *testing.T) {
+	b := newTestBatch(t, newReportConfig())
+	records := generateReports(rand.New(rand.NewPCG(0, 0)), 2000, 100)
+	b.loadRecords(records, false)
+	b.loadRecords(records[:1], false)
+	if cap(b.writes) > maxExcessFactor*minRetainedWriteCount {
+		t.Fatalf("a batch of one record has room for %d writes", cap(b.writes))
+	}
+}
+
 func TestTemplatesTakeTheFieldsOfTheKafkaRecord(t *testing.T) {
 	b := newTestBatch(t, Config{Writes: []WriteConfig{
 		{Key: "{{@topic}}/{{@partition}}/{{@offset|pad 4}}/{{@key}}", Value: new("{{@timestamp}} {{@value}}")},

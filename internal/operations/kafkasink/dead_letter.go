@@ -21,6 +21,8 @@ const (
 	// deadLetterChunkSize keeps small records below a topic's default limit for a batch, which is 1 MiB.
 	deadLetterChunkSize = 512 << 10
 
+	// deadLetterTimeout makes an outage of the topic show as a pause. franz-go would retry in silence.
+	deadLetterTimeout         = 30 * time.Second
 	deadLetterWarningInterval = time.Minute
 )
 
@@ -90,6 +92,8 @@ func (s *Sink) produceChunk(ctx context.Context, chunk []badRecord) error {
 		return err
 	}
 	defer s.deadLetterTurn.Release(1)
+	ctx, cancel := context.WithTimeout(ctx, deadLetterTimeout)
+	defer cancel()
 	for _, bad := range chunk {
 		letter := newDeadLetter(s.config.DeadLetterTopic, bad)
 		s.member.Produce(ctx, letter, func(_ *kgo.Record, err error) { results <- err })
@@ -100,7 +104,7 @@ func (s *Sink) produceChunk(ctx context.Context, chunk []badRecord) error {
 		case err := <-results:
 			firstErr = cmp.Or(firstErr, err)
 		case <-ctx.Done():
-			return ctx.Err()
+			firstErr = cmp.Or(firstErr, ctx.Err())
 		}
 	}
 	if firstErr != nil {

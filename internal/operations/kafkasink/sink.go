@@ -11,8 +11,6 @@ package kafkasink
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -20,22 +18,10 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/twmb/franz-go/pkg/kerr"
-	"github.com/twmb/franz-go/pkg/kgo"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/curlew-grid/tierkv/internal/operations/kafkaclient"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
-)
-
-const (
-	// maxQueuedSize stops the polls. One poll can exceed it.
-	maxQueuedSize = 128 << 20
-	// franz-go buffers one fetch for each broker, and these limits count compressed bytes.
-	maxFetchSize, maxPartitionFetchSize = 1 << 20, 256 << 10
-	maxDecompressedBatchSize            = 128 << 20
-	// maxFetchWait also delays the first fetch of a newly assigned partition.
-	maxFetchWait = 500 * time.Millisecond
 )
 
 // Sink runs once.
@@ -111,7 +97,9 @@ func (s *Sink) consumeTopics(ctx context.Context, stop context.CancelCauseFunc) 
 	var commits sync.WaitGroup
 	commits.Go(func() { s.commitPeriodically(ctx) })
 	for ctx.Err() == nil {
-		s.pollRecords(ctx)
+		if err := s.health.RetryStep(ctx, isFatalFetchError, func() error { return s.pollRecords(ctx) }); err != nil {
+			stop(err)
+		}
 	}
 	commits.Wait()
 	s.releasePartitions(func(partitionID) bool { return true }, true)
@@ -134,81 +122,4 @@ func (s *Sink) checkTopics(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-func (s *Sink) listConsumerOptions() []kgo.Opt {
-	newReleaser := func(isOwner bool) func(context.Context, *kgo.Client, map[string][]int32) {
-		return func(_ context.Context, _ *kgo.Client, released map[string][]int32) {
-			s.releasePartitions(func(id partitionID) bool { return slices.Contains(released[id.topic], id.index) }, isOwner)
-		}
-	}
-	return []kgo.Opt{
-		kgo.ConsumeTopics(s.config.Topics...),
-		// No partition is revoked between a poll and the queueing of its records.
-		kgo.BlockRebalanceOnPoll(), kgo.OnPartitionsRevoked(newReleaser(true)), kgo.OnPartitionsLost(newReleaser(false)),
-		// The default would skip in silence the records that retention has deleted. Without AtStart, a new
-		// group would start at the end, although NoResetOffset's documentation says otherwise.
-		kgo.ConsumeResetOffset(kgo.NoResetOffset().AtStart()),
-		// The offset must also pass a transaction's marker, or retention would later leave it out of range.
-		kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords(),
-		kgo.FetchMaxBytes(maxFetchSize), kgo.FetchMaxPartitionBytes(maxPartitionFetchSize), kgo.FetchMaxWait(maxFetchWait),
-		kgo.MaxDecompressBatchBytes(maxDecompressedBatchSize), kgo.ProducerBatchMaxBytes(maxDeadLetterSize),
-	}
-}
-
-// pollRecords queues one poll's records. It does not block a rebalance while it waits, since the store may be down.
-func (s *Sink) pollRecords(ctx context.Context) {
-	if s.queuedSize.Load() >= s.maxQueuedSize {
-		select {
-		case <-s.hasFreedSize:
-		case <-ctx.Done():
-		}
-		return
-	}
-	fetches := s.member.PollRecords(ctx, maxBatchRecordCount)
-	defer s.member.AllowRebalance()
-	if ctx.Err() != nil {
-		return
-	}
-	fetches.EachError(s.handleFetchError)
-	if _, err := s.member.GetLeaseEnd(); err != nil {
-		// The first records after a join would otherwise be reported as a pause.
-		s.member.RenewLease(ctx)
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	fetches.EachPartition(func(fetched kgo.FetchTopicPartition) {
-		if len(fetched.Records) == 0 {
-			return
-		}
-		id := partitionID{fetched.Topic, fetched.Partition}
-		if s.partitions[id] == nil {
-			s.partitions[id] = s.startPartition()
-		}
-		s.queuedSize.Add(sumRecordSizes(fetched.Records))
-		s.partitions[id].addRecords(&fetched.FetchPartition)
-	})
-}
-
-func (s *Sink) releaseSize(size int64) {
-	s.queuedSize.Add(-size)
-	signalChange(s.hasFreedSize)
-}
-
-// handleFetchError gets only the errors that franz-go does not retry in silence.
-func (s *Sink) handleFetchError(topic string, partitionIndex int32, err error) {
-	_, isTruncation := errors.AsType[*kgo.ErrDataLoss](err)
-	switch {
-	case isTruncation:
-		s.metrics.truncations.Inc()
-		s.logger.Error("Kafka has lost records that the sink had read; it continues with their replacements", "error", err)
-	case errors.Is(err, kerr.OffsetOutOfRange):
-		s.stop(fmt.Errorf("%w: partition %d of topic %q no longer has the offset of group %q, so records were deleted "+
-			"before they were stored; reset the group's offsets to continue: %w",
-			kafkaclient.ErrGap, partitionIndex, topic, s.dialer.GetGroup(), err))
-	case kafkaclient.IsGroupInterruption(err):
-		s.logger.Warn("the session of the Kafka group has ended; joining again", "error", err)
-	default:
-		s.stop(fmt.Errorf("read partition %d of topic %q: %w", partitionIndex, topic, err))
-	}
 }

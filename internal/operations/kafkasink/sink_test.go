@@ -2,8 +2,10 @@ package kafkasink
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -287,6 +289,39 @@ func TestRecordsDeletedBeforeTheyWereStoredStopTheSink(t *testing.T) {
 	requireNoError(t, s.kafka.DeleteRecords(reportTopic, 0, 2))
 	requireErrorText(t, s.startSink(newReportConfig()).waitForResult(), kafkaclient.ErrGap, "partition 0")
 	s.requireOffset(0, 1)
+}
+
+func TestFailedFetchesPauseTheSink(t *testing.T) {
+	s := startSystem(t)
+	records := []*kgo.Record{newReport(0, 1, 1)}
+	s.kafka.ProduceRecords(records...)
+	outage := s.kafka.Fault(kfake.Fault{Keys: []kmsg.Key{kmsg.Fetch}, Err: kerr.UnknownServerError, Count: -1})
+	sink := s.startSink(newReportConfig())
+	s.waitUntil("the sink is paused", func() bool { return sink.isPausedBy(kerr.UnknownServerError.Message) })
+	outage.Remove()
+	s.waitUntilCommitted()
+	s.requireRows(computeExpectedRows(t, newReportConfig(), records))
+}
+
+func TestOnlyLastingFetchErrorsStopTheSink(t *testing.T) {
+	sink := startSystem(t).startSink(newReportConfig())
+	for _, test := range []struct {
+		failure kgo.FetchError
+		isFatal bool
+	}{
+		{kgo.FetchError{Err: context.DeadlineExceeded}, false},
+		{kgo.FetchError{Err: &kgo.ErrGroupSession{Err: kerr.UnknownMemberID}}, false},
+		{kgo.FetchError{Err: &kgo.ErrGroupSession{Err: kerr.GroupAuthorizationFailed}}, true},
+		{kgo.FetchError{Topic: reportTopic, Err: &kgo.ErrDataLoss{}}, false},
+		{kgo.FetchError{Topic: reportTopic, Err: io.EOF}, false},
+		{kgo.FetchError{Topic: reportTopic, Err: kerr.TopicAuthorizationFailed}, true},
+		{kgo.FetchError{Topic: reportTopic, Err: &kgo.ErrDecompressTooLarge{}}, true},
+		{kgo.FetchError{Topic: reportTopic, Err: errors.New("the CRC does not match")}, true},
+	} {
+		if err := sink.describeFetchError(test.failure); isFatalFetchError(err) != test.isFatal {
+			t.Errorf("%+v gives the error %v, expected isFatal to be %v", test.failure, err, test.isFatal)
+		}
+	}
 }
 
 func TestMissingTopicIsRefused(t *testing.T) {
