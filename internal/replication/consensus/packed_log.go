@@ -97,14 +97,27 @@ func (p *packedLog) dropBlocks(index keyspace.LogIndex) *packedLog {
 }
 
 // PackLog compresses the applied entries. They stay in the log, but a leader sends them as PackedAppends.
+// As after CompactLog, the owner then forgets the staged entries beyond CountStaged.
 func (c *Core) PackLog() {
 	l := &c.log
-	entries := l.getEntries(l.compacted.Index, c.applied)
-	if len(entries) > 0 && l.packed == nil {
+	if c.applied <= l.compacted.Index {
+		return
+	}
+	if l.packed == nil {
 		l.packed = &packedLog{start: l.compacted, blocks: []packedBlock{{data: make([]byte, 0, packedBlockBytes)}}}
 	}
+	lastOrdinaryIndex := min(c.applied, l.getLastOrdinaryIndex())
+	entries := l.buffer[l.offset:l.getBufferIndex(lastOrdinaryIndex)]
 	for i := range entries {
 		l.packed.addEntry(&entries[i])
+	}
+	if c.applied > lastOrdinaryIndex {
+		entry := Entry{Index: lastOrdinaryIndex, Term: l.compacted.Term}
+		l.stage.ReadEntries(int(c.applied-lastOrdinaryIndex), func(data []byte) {
+			entry.Index++
+			entry.Data = data
+			l.packed.addEntry(&entry)
+		})
 	}
 	l.compactPrefix(c.applied)
 }

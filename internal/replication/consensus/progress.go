@@ -232,3 +232,9 @@ func (c *Core) ReportSnapshot(to keyspace.ReplicaID, isSuccess bool) {
 		p.startProbing(p.match+1, true)
 	}
 }
+
+// IsAwaitingSnapshot reports whether the leader sends the member nothing until ReportSnapshot.
+func (c *Core) IsAwaitingSnapshot(id keyspace.ReplicaID) bool {
+	p := c.findProgress(id)
+	return p != nil && p.mode == modeSnapshot && p.isSnapshotPending
+}

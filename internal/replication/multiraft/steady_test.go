@@ -128,3 +128,31 @@ func TestLearnerGetsTheEntriesOfASteadyLog(t *testing.T) {
 		}
 	})
 }
+
+func TestSteadyLogsServeARangeWhoseMemberIsDownAndReturns(t *testing.T) {
+	for name, logBudget := range map[string]int64{"by entries": 0, "by a snapshot": 1} {
+		t.Run(name, func(t *testing.T) {
+			tuning := steadyTuning
+			tuning.Raft.LogBudget = logBudget
+			runCluster(t, nodetest.Options{Tuning: tuning}, func(c testCluster) {
+				follower := c.findFollower()
+				c.KillNode(follower)
+				c.Sleep(time.Second)
+				c.requireSteadyWrites("e")
+				c.Sleep(2 * time.Second)
+				snapshotCount := c.SumMetric("tierkv_snapshots_installed_total")
+				c.StartNode(follower)
+				expectedIndex := c.getAppliedIndex(c.findMember(c.describeRange(leftKey).Leader))
+				for round := 0; c.getAppliedIndex(follower) < expectedIndex; round++ {
+					if round == 100 {
+						t.Fatalf("the follower has not applied entry %d during the writes", expectedIndex)
+					}
+					c.writeBusily("f", 100)
+				}
+				if count := c.SumMetric("tierkv_snapshots_installed_total") - snapshotCount; (count > 0) != (logBudget > 0) {
+					t.Errorf("%v snapshots were installed with a log budget of %d", count, logBudget)
+				}
+			})
+		})
+	}
+}

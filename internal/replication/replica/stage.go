@@ -140,8 +140,8 @@ func (s *Stage) keepNewestEntries(keptCount int) {
 	s.appliedCount -= int16(droppedCount)
 }
 
-// encodeEntries passes the data of each entry to add, oldest first, in a buffer of pool.
-func (s *Stage) encodeEntries(pool *consensus.BufferPool, add func(data []byte)) {
+// encodeEntries passes the data of the oldest entryCount entries to add, each in a buffer of pool.
+func (s *Stage) encodeEntries(entryCount int, pool *consensus.BufferPool, add func(data []byte)) {
 	writes, byteCount := s.writes, 0
 	for i := range writes {
 		byteCount += int(writes[i].RecordSize)
@@ -149,6 +149,9 @@ func (s *Stage) encodeEntries(pool *consensus.BufferPool, add func(data []byte))
 	endsEntry := func(write rangestate.StagedWrite) bool { return write.EntrySize != 0 }
 	var data []byte
 	for record := range s.records.ListRecords(byteCount) {
+		if entryCount == 0 {
+			return
+		}
 		staged := &writes[0]
 		if data == nil {
 			size := writes[slices.IndexFunc(writes, endsEntry)].EntrySize
@@ -165,6 +168,7 @@ func (s *Stage) encodeEntries(pool *consensus.BufferPool, add func(data []byte))
 		if staged.EntrySize != 0 {
 			add(data)
 			data = nil
+			entryCount--
 		}
 	}
 }

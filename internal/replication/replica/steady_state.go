@@ -111,7 +111,30 @@ func (r *Replica) describeSteadyLog(state *SteadyState) bool {
 	}
 	r.compactReplicatedLog()
 	return r.group.BeginSteadyLeader(&state.SteadyPosition, &state.Progress, &state.Nodes) &&
-		state.LastIndex == r.persistedIndex
+		state.LastIndex == r.persistedIndex && r.describeAbsentMembers(&state.Progress)
+}
+
+// describeAbsentMembers sets IsLogRetained. It reports whether each member that gets no entries waits for an event,
+// which ends the steady state. Any other one needs the heartbeats of the leader's ticks.
+func (r *Replica) describeAbsentMembers(progress *consensus.SteadyProgress) bool {
+	for _, member := range r.group.GetMembers() {
+		switch _, isStreamed := progress.FindMember(member.ID, r.id); {
+		case isStreamed:
+			continue
+		case !r.host.IsAlive(member.NodeID):
+			// HandlePeerChange follows its return.
+		case slices.Contains(r.deferredMembers, member.ID):
+			// ResumeBacklog follows.
+		case r.group.IsAwaitingSnapshot(member.ID):
+			// ReportSnapshot follows.
+		default:
+			return false
+		}
+		if r.group.GetProgress(member.ID).Match >= r.discardedIndex {
+			progress.IsLogRetained = true
+		}
+	}
+	return true
 }
 
 // GetFirstProposalIndex returns the first entry for which a leader holds a call, or the highest index if it holds none.

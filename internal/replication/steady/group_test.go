@@ -33,7 +33,9 @@ type testGroup struct {
 	now   time.Time
 	nodes []*testNode
 	// downNodeID gets no messages, and is known to be down.
-	downNodeID keyspace.NodeID
+	downNodeID       keyspace.NodeID
+	isBacklogRefused bool
+	backlogCredit    int64
 	// inTransit holds the messages and syncs that have not arrived, oldest first.
 	inTransit []delivery
 	// calls has each request at the index of its tag.
@@ -393,9 +395,14 @@ func (*testNode) IsDegraded() bool                                      { return
 func (*testNode) CanCampaign() bool                                     { return true }
 func (*testNode) AdmitProposal(int64) bool                              { return true }
 func (*testNode) AdmitAppend(int64) bool                                { return true }
-func (*testNode) AdmitBacklog(keyspace.NodeID, int64, bool) bool        { return true }
-func (*testNode) Persist(consensus.HardState, []consensus.Entry)        {}
-func (*testNode) AddLatchCount(int, bool)                               {}
-func (*testNode) AddMemtableBytes(int64)                                {}
-func (*testNode) NotifyChange()                                         {}
-func (*testNode) PrefetchMerge(bool)                                    {}
+func (n *testNode) AdmitBacklog(_ keyspace.NodeID, _ int64, canWait bool) bool {
+	return !canWait || !n.group.isBacklogRefused
+}
+
+func (n *testNode) CreditBacklog(byteCount int64) { n.group.backlogCredit += byteCount }
+
+func (*testNode) Persist(consensus.HardState, []consensus.Entry) {}
+func (*testNode) AddLatchCount(int, bool)                        {}
+func (*testNode) AddMemtableBytes(int64)                         {}
+func (*testNode) NotifyChange()                                  {}
+func (*testNode) PrefetchMerge(bool)                             {}
