@@ -2,6 +2,7 @@ package multiraft_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -155,4 +156,20 @@ func TestSteadyLogsServeARangeWhoseMemberIsDownAndReturns(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFeedHasEachPutOfASteadyLogOnce(t *testing.T) {
+	runCluster(t, nodetest.Options{Tuning: steadyTuning}, func(c testCluster) {
+		feed := c.CreateFeed("readings", "e")
+		c.Sleep(time.Second)
+		c.requireSteadyWrites("e1")
+		c.restartNode(c.findMember(c.describeRange(leftKey).Leader))
+		c.Sleep(time.Second)
+		c.requireSteadyWrites("e2")
+		log := feed.TakeLog()
+		// Each call of requireSteadyWrites has 450 puts.
+		if count := len(slices.Compact(slices.Sorted(slices.Values(log)))); count != 900 || len(log) != count {
+			t.Errorf("the feed has %d changes, of which %d differ, expected 900", len(log), count)
+		}
+	})
 }

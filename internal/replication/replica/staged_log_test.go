@@ -16,6 +16,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/stream"
+	"github.com/curlew-grid/tierkv/internal/storage/engine"
 	"github.com/curlew-grid/tierkv/internal/storage/table"
 )
 
@@ -99,6 +100,11 @@ func (g *streamingGroup) stageWrites() {
 	}
 }
 
+func (g *streamingGroup) startFeed() {
+	g.a.proposeCommand(rangestate.Command{StartFeed: &rangestate.StartFeed{ID: 1, Span: keyspace.UserSpan}})
+	g.broadcastCommit(g.a)
+}
+
 func (h *fakeHost) listMemtableEntries() (entries []string) {
 	view := h.AcquireView()
 	defer view.Release()
@@ -106,6 +112,12 @@ func (h *fakeHost) listMemtableEntries() (entries []string) {
 		for iterator := memtable.NewIterator(keyspace.UserSpan, table.Forward); iterator.Next(); {
 			key, value, isTombstone := iterator.GetEntry()
 			entries = append(entries, fmt.Sprintf("%d %s=%s %t", memtable.GetGeneration(), key, value, isTombstone))
+		}
+	}
+	for _, changes := range view.ListMemtableChanges() {
+		for iterator := changes.NewChunkIterator(0); iterator.Next(); {
+			lastSequence, chunk := engine.GetChunk(iterator)
+			entries = append(entries, fmt.Sprintf("chunk %d %x", lastSequence, chunk))
 		}
 	}
 	return entries
@@ -143,6 +155,9 @@ func TestStagedEntriesHaveTheEffectOfOrdinaryOnes(t *testing.T) {
 	for seed := range uint64(30) {
 		runStreamingGroup(t, func(g *streamingGroup) {
 			random := rand.New(rand.NewPCG(seed, 0))
+			if seed%2 == 1 {
+				g.startFeed()
+			}
 			var requests []kv.Request
 			var calls []*kv.Call
 			drawRequest := func() kv.Request {
