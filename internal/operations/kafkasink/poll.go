@@ -12,6 +12,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/curlew-grid/tierkv/internal/operations/kafkaclient"
 )
@@ -35,7 +36,7 @@ func (s *Sink) listConsumerOptions() []kgo.Opt {
 		}
 	}
 	return []kgo.Opt{
-		kgo.ConsumeTopics(s.config.Topics...),
+		kgo.ConsumeTopics(s.config.Topics...), kgo.OnOffsetsFetched(checkFetchedOffsets),
 		// No partition is revoked between a poll and the queueing of its records.
 		kgo.BlockRebalanceOnPoll(), kgo.OnPartitionsRevoked(newReleaser(true)), kgo.OnPartitionsLost(newReleaser(false)),
 		// The default would skip in silence the records that retention has deleted. Without AtStart, a new
@@ -46,6 +47,17 @@ func (s *Sink) listConsumerOptions() []kgo.Opt {
 		kgo.FetchMaxBytes(maxFetchSize), kgo.FetchMaxPartitionBytes(maxPartitionFetchSize), kgo.FetchMaxWait(maxFetchWait),
 		kgo.MaxDecompressBatchBytes(maxDecompressedBatchSize), kgo.ProducerBatchMaxBytes(maxDeadLetterSize),
 	}
+}
+
+// checkFetchedOffsets makes the member join again if it has not got the offset of each of its partitions.
+// franz-go would leave such a partition unread until the next rebalance.
+func checkFetchedOffsets(_ context.Context, _ *kgo.Client, response *kmsg.OffsetFetchResponse) (err error) {
+	for _, topic := range response.Topics {
+		for _, partition := range topic.Partitions {
+			err = cmp.Or(err, kerr.ErrorForCode(partition.ErrorCode))
+		}
+	}
+	return err
 }
 
 // pollRecords queues one poll's records, also if it returns an error. It does not block a rebalance while it waits,

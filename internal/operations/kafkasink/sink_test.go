@@ -303,6 +303,17 @@ func TestFailedFetchesPauseTheSink(t *testing.T) {
 	s.requireRows(computeExpectedRows(t, newReportConfig(), records))
 }
 
+func TestFailedReadOfTheCommittedOffsetIsRepeated(t *testing.T) {
+	s := startSystem(t)
+	s.kafka.ProduceRecords(newReport(0, 1, 1))
+	fault := s.kafka.Fault(kfake.Fault{Keys: []kmsg.Key{kmsg.OffsetFetch}, Topic: reportTopic, Partitions: []int32{0}})
+	s.startSink(newReportConfig())
+	s.waitUntilCommitted()
+	if fault.Hits() == 0 {
+		t.Fatal("no read of an offset has failed")
+	}
+}
+
 func TestOnlyLastingFetchErrorsStopTheSink(t *testing.T) {
 	sink := startSystem(t).startSink(newReportConfig())
 	for _, test := range []struct {
