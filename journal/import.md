@@ -49,7 +49,7 @@ The leader had no `--memory-limit`. The effect on puts beside an import is not m
 
 `encoding/csv` turns CRLF inside quotes into LF, so an export would not have returned byte for byte; the reader has its own parser.
 Of 50 variants of one file, five with other date formats were silently misread through `{{time|digits}}`. The `time` filter checks the date and takes its order as an argument.
-Files with only CR as the line end are refused. [import-meter-files.md](import-meter-files.md) covers local times and the shapes of real exports, and [import-summary.md](import-summary.md) the counts.
+[import-meter-files.md](import-meter-files.md) covers local times and the shapes of real exports, and [import-summary.md](import-summary.md) the counts.
 
 ## Not built
 

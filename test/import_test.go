@@ -78,6 +78,8 @@ func TestImportCommands(t *testing.T) {
 	requireResult(run, 2, "readings.csv: line 4")
 	requireResult("get m/3", 1, "")
 	requireNoError(t, os.WriteFile(path, []byte("Meter;Wh\r\n3;30\r\n1;10\r\n2;20\r\n"), 0o600))
+	requireResult(run+" --max-rejected 1", 2, "needs --reject-file")
+	requireResult(run+" --max-rejected 1 --reject-file "+path, 2, "would replace the input")
 	requireResult("batch write --file "+path, 2, "tierkv import")
 	requireNoError(t, os.WriteFile(path+".jsonl", []byte(`{"key": "a", "value": ""}`), 0o600))
 	if result := c.tryCommand("batch", "write", "--progress", "--file", path+".jsonl"); result.output != "" || !strings.HasPrefix(result.errorOutput, "1 lines succeeded") {

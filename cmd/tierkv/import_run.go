@@ -164,6 +164,9 @@ func (r *importRun) newOpener(name string) (func() (io.ReadCloser, error), error
 		if err == nil && info.IsDir() {
 			err = fmt.Errorf("%s is a directory, expected its files, as in %s", path, filepath.Join(path, "*."+string(r.files.options.Format)))
 		}
+		if rejectInfo, statErr := os.Stat(r.files.rejectPath); err == nil && statErr == nil && os.SameFile(info, rejectInfo) {
+			err = fmt.Errorf("--reject-file would replace the input %s", path)
+		}
 		var wasOpened bool
 		return func() (io.ReadCloser, error) {
 			if wasOpened && !info.Mode().IsRegular() {

@@ -27,18 +27,18 @@ const (
 	comparisonConcurrency = 4
 	searchConcurrency     = 16
 	comparisonBatchCount  = 1024
-	// A call ends after about comparisonDuration, so that it holds no view for long and a retry repeats little.
-	comparisonDuration = 5 * time.Second
+	// A call ends after about comparisonPollCount poll intervals, or 5 s, so that it holds no view for long and a retry repeats little.
+	comparisonPollCount = 10
 )
 
 // rowComparison counts the rows of one call that stored entries hide.
 type rowComparison struct {
 	*importer
-	view     nodeapi.View
-	span     keyspace.Span
-	runs     manifest.Manifest
-	deadline time.Time
-	pacer    *admission.Pacer
+	view               nodeapi.View
+	span               keyspace.Span
+	runs               manifest.Manifest
+	deadline, stopTime time.Time
+	pacer              *admission.Pacer
 	// entries omits the cold runs if searchesRuns is set.
 	entries      table.Iterator
 	hasEntry     bool
@@ -71,7 +71,8 @@ func (i *importer) serveCompareRows(target nodeapi.RangeTarget, request importap
 	}
 	c := &rowComparison{
 		importer: i, view: view, span: request.Span.Intersect(view.State.Descriptor.Span), runs: view.SelectEvictedRuns(),
-		deadline: i.getTransferDeadline(), pacer: i.Admission.NewPacer(admission.Maintenance),
+		deadline: i.getTransferDeadline(), stopTime: i.Scheduler.Now().Add(i.options.PollInterval * comparisonPollCount),
+		pacer: i.Admission.NewPacer(admission.Maintenance),
 	}
 	c.openEntries(request.RowCount)
 	defer table.Close(c.entries)
@@ -113,42 +114,53 @@ func (c *rowComparison) compareRows(rows *importedRows) (end keyspace.Key, _ err
 		return state.Manifest.Deletions.OverlapsSpan(hold.Span, hold.LastDeletion)
 	})
 	end = c.span.End
-	stopTime := c.Scheduler.Now().Add(comparisonDuration)
 	// Without another entry, no further row is hidden. An import into an empty span thus decodes no block.
-	for rowCount := 1; (c.hasEntry || c.searchesRuns || hasRangeDeletion) && rows.Next(); rowCount++ {
+	for (c.hasEntry || c.searchesRuns || hasRangeDeletion) && rows.Next() {
 		key, value, _ := rows.GetEntry()
-		if rowCount%comparisonBatchCount == 0 {
+		if !c.seekEntry(key) {
+			end = keyspace.Key(key)
+			break
+		}
+		c.compareRow(key, value)
+		if len(c.searchedRows) == comparisonBatchCount {
 			if err := c.searchRows(); err != nil {
 				return "", err
 			}
-			if c.Scheduler.Now().After(stopTime) {
-				end = keyspace.Key(key)
-				break
-			}
-			c.pacer.YieldIfDue()
 		}
-		c.compareRow(key, value)
 	}
 	return end, cmp.Or(c.entries.GetError(), c.searchRows())
 }
 
-func (c *rowComparison) compareRow(key, value []byte) {
-	for ; c.hasEntry; c.hasEntry = c.entries.Next() {
-		storedKey, storedValue, isTombstone := c.entries.GetEntry()
-		order := bytes.Compare(storedKey, key)
-		if order > 0 {
-			break
-		}
-		if order == 0 && isTombstone {
-			c.hidden.DeletedCount++
-			return
-		} else if order == 0 {
-			countExistingKey(&c.hidden, key, bytes.Equal(storedValue, value))
-			return
-		}
+// seekEntry passes the entries before key. It reports false if the call's time has ended, after which the next call
+// starts at key, and so reads none of them.
+func (c *rowComparison) seekEntry(key []byte) bool {
+	for ; ; c.hasEntry = c.entries.Next() {
 		c.visitCount++
 		if c.visitCount%comparisonBatchCount == 0 {
 			c.pacer.YieldIfDue()
+			if c.Scheduler.Now().After(c.stopTime) {
+				return false
+			}
+		}
+		if !c.hasEntry {
+			return true
+		}
+		if storedKey, _, _ := c.entries.GetEntry(); bytes.Compare(storedKey, key) >= 0 {
+			return true
+		}
+	}
+}
+
+func (c *rowComparison) compareRow(key, value []byte) {
+	if c.hasEntry {
+		switch storedKey, storedValue, isTombstone := c.entries.GetEntry(); {
+		case !bytes.Equal(storedKey, key):
+		case isTombstone:
+			c.hidden.DeletedCount++
+			return
+		default:
+			countExistingKey(&c.hidden, key, bytes.Equal(storedValue, value))
+			return
 		}
 	}
 	if c.searchesRuns {

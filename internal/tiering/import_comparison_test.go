@@ -4,11 +4,13 @@ import (
 	"maps"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/routing/importapi"
 )
 
@@ -81,6 +83,20 @@ func TestResumedImportCountsLoadedRowsAsExisting(t *testing.T) {
 			t.Error("the repeat has loaded rows again")
 		}
 		f.requireImported()
+	})
+}
+
+func TestComparisonContinuesAfterItsTimeLimit(t *testing.T) {
+	runImportTest(t, func(f *importFixture) {
+		f.PutValue("cold", f.keys[1:]...)
+		f.EvictAll()
+		f.Bucket.SetFaults(objstore.Faults{LatencyP50: 3 * time.Second, LatencyP99: 3 * time.Second})
+		f.options.Comparison = &importapi.Comparison{}
+		f.RequireNoError(importapi.Client{Router: f.Router}.CompareInput(f.options, importapi.NewMemoryInput(2, f.rows, 100)))
+		if hidden := f.options.Comparison.HiddenRows; hidden.DifferentCount != int64(len(f.keys)-1) {
+			t.Errorf("the hidden rows are %+v, expected all but one of %d", hidden, len(f.keys))
+		}
+		f.Bucket.SetFaults(objstore.Faults{})
 	})
 }
 

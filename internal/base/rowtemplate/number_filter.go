@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-
-	"github.com/go-json-experiment/json/jsontext"
 )
 
 const (
@@ -16,6 +14,31 @@ const (
 	// maxFactorDigitCount keeps the carry of a multiplication within 64 bits.
 	maxFactorDigitCount = 17
 )
+
+func skipDigits(text []byte) (rest []byte, hasDigit bool) {
+	digitCount := countDigits(text)
+	return text[digitCount:], digitCount > 0
+}
+
+// isJSONNumber avoids the JSON library's decoder, which took 15% of the time to read a file of readings.
+func isJSONNumber(text []byte) bool {
+	text = bytes.TrimPrefix(text, []byte("-"))
+	rest, isValid := skipDigits(text)
+	if !isValid || (text[0] == '0' && len(text)-len(rest) > 1) {
+		return false
+	}
+	if len(rest) > 0 && rest[0] == '.' {
+		rest, isValid = skipDigits(rest[1:])
+	}
+	if isValid && len(rest) > 1 && rest[0]|0x20 == 'e' {
+		rest = rest[1:]
+		if rest[0] == '+' || rest[0] == '-' {
+			rest = rest[1:]
+		}
+		rest, isValid = skipDigits(rest)
+	}
+	return isValid && len(rest) == 0
+}
 
 // numberFilter converts a number as people write it to a JSON number with the same digits.
 type numberFilter struct {
@@ -44,7 +67,7 @@ func (f numberFilter) convertNumber(output []byte, start int, _ *Record) ([]byte
 	text := bytes.TrimSpace(output[start:])
 	end := len(output)
 	output, isValid := f.appendNumber(output, text)
-	if number := jsontext.Value(output[end:]); isValid && number.IsValid() {
+	if number := output[end:]; isValid && isJSONNumber(number) {
 		return append(output[:start], number...), nil
 	}
 	if f.decimalSeparator == ',' {
@@ -90,7 +113,7 @@ type decimal struct {
 
 // parseDecimal takes a JSON number, and stores its digits in buffer.
 func parseDecimal(buffer, text []byte) (parsed decimal, isValid bool) {
-	if number := jsontext.Value(text); len(text) > maxDigitCount || number.Kind() != '0' || !number.IsValid() {
+	if len(text) > maxDigitCount || !isJSONNumber(text) {
 		return parsed, false
 	}
 	text, parsed.isNegative = bytes.CutPrefix(text, []byte("-"))

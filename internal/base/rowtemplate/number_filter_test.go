@@ -1,7 +1,9 @@
 package rowtemplate
 
 import (
+	"encoding/json"
 	"math/big"
+	"strings"
 	"testing"
 )
 
@@ -39,6 +41,10 @@ func FuzzScaleMatchesRationalArithmetic(f *testing.F) {
 	f.Add("-12.50e-3")
 	f.Add("+0999.9996")
 	f.Fuzz(func(t *testing.T, text string) {
+		isNumber := json.Valid([]byte(text)) && strings.Trim(text, "0123456789+-.eE") == ""
+		if isJSONNumber([]byte(text)) != isNumber {
+			t.Fatalf("%q is taken for a JSON number: %v", text, !isNumber)
+		}
 		number, _ := applyFilters(t, "", "number grouped", text)
 		scaled, err := applyFilters(t, "", "scale 2.5e2", number)
 		if err != nil {

@@ -3,6 +3,7 @@
 package rowtemplate
 
 import (
+	"bytes"
 	"fmt"
 	"regexp"
 	"slices"
@@ -64,12 +65,12 @@ type placeholder struct {
 	defaultFilters []filter
 }
 
-// Template is immutable.
+// Template builds one text from a record.
 type Template struct {
-	placeholders  []placeholder
-	suffix        string
-	columns       []string
-	hasTimeFilter bool
+	placeholders                 []placeholder
+	suffix                       string
+	columns                      []string
+	hasTimeFilter, refusesBlanks bool
 }
 
 // ParseTemplate adds the columns of text to the set. It must precede NewRecord.
@@ -116,6 +117,10 @@ func (s *Set) parsePlaceholder(text string, template *Template) (placeholder, er
 // GetColumns returns the columns that the template names. It is empty for a constant text.
 func (t *Template) GetColumns() []string { return t.columns }
 
+// RefuseBlanks makes a placeholder with a blank result an error, unless it has a default. It suits a key, which would
+// otherwise join the readings of all meters that lack their number. It must precede AppendText.
+func (t *Template) RefuseBlanks() { t.refusesBlanks = true }
+
 // HasTimeFilter reports whether the template converts a time.
 func (t *Template) HasTimeFilter() bool { return t.hasTimeFilter }
 
@@ -140,6 +145,9 @@ func (t *Template) AppendText(output []byte, record *Record) (_ []byte, err erro
 			if err != nil {
 				return nil, fmt.Errorf("column %q: %w", record.set.columns[next.columnIndex], err)
 			}
+		}
+		if t.refusesBlanks && !next.hasDefault && len(bytes.TrimSpace(output[start:])) == 0 {
+			return nil, fmt.Errorf("column %q gives a blank part of the key; the filter `default` accepts that", record.set.columns[next.columnIndex])
 		}
 	}
 	return append(output, t.suffix...), nil

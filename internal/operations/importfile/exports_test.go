@@ -110,6 +110,8 @@ func TestTablesOfAnyShapeGiveTheirRows(t *testing.T) {
 			"Day,08:00,16:00,24:00,Sum\n2024-03-30,5,,7,12\n", "20240330080000=1:5 20240331000000=3:7",
 		},
 		{"{{#1}}/{{@number}}", "{{@value}}", CSVOptions{FirstInterval: 2, LastInterval: 3}, "1,5,6\n2,7,8\n", "1/1=5 1/2=6 2/1=7 2/2=8"},
+		{"m/{{a}}", "{{b}}", CSVOptions{}, "a,b\n1,2\n,3\n", `error: line 3: column "a" gives a blank part of the key`},
+		{"m/{{a|default}}", "{{b}}", CSVOptions{}, "a,b\n,3\n", "m/=3"},
 		{"{{a}}", "{{b}}", CSVOptions{}, "PK\x03\x04", "error: ZIP archive"},
 		{"{{a}}", "{{b}}", CSVOptions{}, "a\x00,\x00b\x00", "error: --encoding utf-16le"},
 		{"{{Zähler}}", "{{b}}", CSVOptions{}, "Z\xe4hler,b\n", "error: --encoding windows-1252"},
@@ -147,6 +149,7 @@ func TestOrderOfRowsDecidesTheRepeatedHour(t *testing.T) {
 		"2:00 2:00":                "0000=0 0100=1",
 		"3:00":                     "0200=0",
 		"2:00 3:00":                refusal,
+		"3:00 3:00":                refusal,
 		"2:00 2:30":                refusal,
 		"2:45 2:00 2:15":           refusal,
 		"2:00 2:00 2:00":           refusal,
@@ -245,14 +248,14 @@ func TestParquetNullFailsOnlyItsRow(t *testing.T) {
 		Wh    *int64
 	}
 	var output bytes.Buffer
-	readings := []reading{{new("a"), nil}, {nil, new(int64(2))}, {new(""), new(int64(3))}, {new("d"), new(int64(4))}, {}}
+	readings := []reading{{new("a"), nil}, {nil, new(int64(2))}, {new("c"), new(int64(3))}, {new("d"), new(int64(4))}, {}}
 	if err := parquet.Write(&output, readings, parquet.MaxRowsPerRowGroup(4)); err != nil {
 		t.Fatal(err)
 	}
 	rejects, _ := NewRejects("", 2)
 	options := Options{Format: rowformat.Parquet, KeyTemplate: "m/{{meter}}", ValueTemplate: "{{wh|number|default null}}"}
 	rows, counts, err := stageTexts(t, options, rejects, output.String())
-	if rows != "m/=3 m/a=null m/d=4" || counts.RejectedCount != 2 || err != nil {
+	if rows != "m/a=null m/c=3 m/d=4" || counts.RejectedCount != 2 || err != nil {
 		t.Errorf("the rows are %q, with the counts %+v and the error %v", rows, counts, err)
 	}
 }

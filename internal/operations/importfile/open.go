@@ -45,7 +45,7 @@ func (p *Parser) openRecords(name string, file *os.File, input *failureKeeper) (
 	case isParquet:
 		return p.openParquet(file, buffered)
 	}
-	lines := lineReader{input: bufio.NewReaderSize(transform.NewReader(buffered, p.newDecoder(start)), bufferSize)}
+	lines := newLineReader(&failureKeeper{input: transform.NewReader(buffered, p.newDecoder(start))})
 	var records recordReader
 	switch p.options.Format {
 	case rowformat.JSONLines:

@@ -93,6 +93,9 @@ func NewParser(options Options) (*Parser, error) {
 	if err := cmp.Or(options.validate(), keyErr, valueErr); err != nil {
 		return nil, err
 	}
+	if options.KeyTemplate != "" {
+		p.key.RefuseBlanks()
+	}
 	for index, name := range p.templates.GetColumns() {
 		if !slices.Contains(externalColumns, name) {
 			p.fileColumns = append(p.fileColumns, parseFileColumn(name, index))

@@ -90,6 +90,7 @@ func TestFilesWorkAsPeopleSaveThem(t *testing.T) {
 		"Readings of \"January\n\nsep=;\nnote;\"value\";\"key\"\nx;1;a\ny;é, 2;b\n",
 		"key, value\na, 1\nb, \"é, 2\"\n",
 		utf16Text,
+		"key,value\ra,1\r\rb,\"é, 2\"\r",
 		"\ufeff{\"Key\": \"a\", \"value\": \"1\", \"other\": [1]}\r\n\r\n\ufeff {\"key_hex\": \"62\", \"value\": \"\\u00e9, 2\"}",
 	} {
 		options := Options{Format: rowformat.CSV}
@@ -164,9 +165,9 @@ func TestBadInputNamesLineAndCause(t *testing.T) {
 	}{
 		{csvOptions, "", "the file is empty"},
 		{csvOptions, "title\n", "is a header"},
-		{csvOptions, "key,value,note\ra,1,x\r", "line 1 has a CR without an LF"},
+		{csvOptions, "key,value,note\ra,1,x\n", "line 1 has a CR without an LF"},
 		{csvOptions, "key,value\r\r\na,1\r\r\n", "line 1 has a CR without an LF"},
-		{csvOptions, "key,value\r" + strings.Repeat("a,1\r", bufferSize), "line 1 has a CR without an LF"},
+		{csvOptions, "key,value\r" + strings.Repeat("a,1\r", bufferSize) + "a,2\na,3\r", "has an LF after lines that end with only CR"},
 		{csvOptions, "key,value\na,1\nEnd of report", `line 3: the row "End of report" has only 1 of the header's 2 fields`},
 		{Options{Format: rowformat.JSONLines, ValueTemplate: "{{wh|number}}"}, `{"key":"a","wh":null}`, `line 1: "wh" is null, expected a value`},
 		{csvOptions, "title\na,1\nkey,value\nab,2\n", `line 2: "a,1" is a valid row above the header in line 3`},

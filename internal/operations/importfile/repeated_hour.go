@@ -78,6 +78,10 @@ func splitPairs(times []*rowtemplate.RepeatedTime) {
 	if counts[0] > 1 && counts[shift] > 1 {
 		return
 	}
+	// Without another row, nothing suggests that a time with one instant is the label of two.
+	if len(counts) == 1 && times[0].Default != rowtemplate.OccurrenceUnknown {
+		return
+	}
 	for index, next := range times {
 		switch count := counts[next.Elapsed]; {
 		case count == 2 && index > 0 && times[index-1].Elapsed == next.Elapsed:

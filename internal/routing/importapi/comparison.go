@@ -2,6 +2,7 @@ package importapi
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
@@ -60,7 +61,9 @@ func (c Client) compareLoad(input Input, l load, blocks [][]byte) (hidden Hidden
 		first := slices.IndexFunc(infos, func(info BlockInfo) bool { return info.Span.End > rest.Start })
 		request := CompareRequest{Span: rest, Blocks: blocks[first:], RowCount: Input{Blocks: infos[first:]}.CountRows()}
 		response, err := callRange(c, CompareRows, rest.Start, request)
-		if err = cmp.Or(err, c.checkCanceled()); err != nil {
+		if err != nil {
+			return hidden, fmt.Errorf("%w; a run without the comparison, as with --skip-comparison, reads no stored key", err)
+		} else if err := c.checkCanceled(); err != nil {
 			return hidden, err
 		}
 		if response.End <= rest.Start {
