@@ -69,7 +69,7 @@ func (r *lineReader) readLine() ([]byte, error) {
 			return line, errLongRecord
 		}
 	}
-	if err == io.EOF && len(line) > 0 {
+	if err == io.EOF && len(line) > 0 { //nolint:errorlint // A wrapped one is a failure of the input.
 		err = nil
 	}
 	return line, err
