@@ -13,6 +13,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/replication/peer"
 	"github.com/curlew-grid/tierkv/internal/server/retirement"
 )
 
@@ -94,8 +95,9 @@ func (c *cluster) shuffleOtherMachines(excluded *machine) []*machine {
 // The copy and that minority then start, and would be a majority without those writes (I13).
 func (c *cluster) rollBackDiskWithoutWitnesses() {
 	var releaseWitnesses func()
+	var m *machine
 	c.runExclusively(func() {
-		m := c.drawMachine()
+		m = c.drawMachine()
 		if !c.claimDamage(m) {
 			return
 		}
@@ -117,7 +119,29 @@ func (c *cluster) rollBackDiskWithoutWitnesses() {
 	})
 	if releaseWitnesses != nil {
 		c.process.Sleep(drawDuration(c.random, 2*time.Second, 10*time.Second))
+		m.requireUnconfirmedDisk()
 		releaseWitnesses()
+	}
+}
+
+// requireUnconfirmedDisk takes a machine whose disk is rolled back, and whose witnesses have been down since. Leases and
+// floors usually keep such a node from serving too, so no client would notice a wrong confirmation (I13).
+func (m *machine) requireUnconfirmedDisk() {
+	c, host := m.cluster, m.getHost()
+	if host == nil || m.getNodeID() != c.damagedNodeID {
+		return
+	}
+	// The peers that run are too few to confirm the disk for such a range.
+	hasAllVoters := func(status nodeapi.ReplicaStatus) bool {
+		descriptor := &status.State.Descriptor
+		return descriptor.HasOnlyVoters() && len(descriptor.Replicas) == c.scenario.Settings.Replicas
+	}
+	if !slices.ContainsFunc(m.listReplicas(), hasAllVoters) {
+		return
+	}
+	c.coverage["check: a rolled-back disk is unconfirmed"]++
+	if host.(interface{ GetPeers() *peer.Manager }).GetPeers().IsConfirmed(nil) {
+		c.failRun("%s has confirmed a rolled-back disk while its witnesses were down (I13)", m.address)
 	}
 }
 
