@@ -12,8 +12,8 @@ import (
 	"github.com/curlew-grid/tierkv/internal/storage/manifest"
 )
 
-// requireInvariants checks the step of command before any caller sees it. A split rewrites every reference and pair
-// anyway, so it gets all checks in production too.
+// requireInvariants checks the step of command before any caller sees it. A split clips references and pairs, so
+// production checks those too.
 func (s *Step) requireInvariants(command *Command) {
 	if s.State == s.Previous {
 		return
@@ -31,7 +31,7 @@ func (s *Step) requireInvariants(command *Command) {
 	}
 	// A recovery or restore can bring back a table with an earlier span (I8).
 	if !effect.ContainsType[effect.SpanReplaced](s.Effects) {
-		invariant.RequireNoError("I1", checkReferenceSpans(before, after))
+		invariant.RequireNoError("I1", checkReferenceSpans(before, after, s.State.Descriptor.Span.End))
 	}
 	invariant.RequireNoError("I2", checkPairsRemain(s.Previous.listUnuploadedPairs()[uploadedCount:], after))
 	if invariant.IsExhaustive() {
@@ -43,7 +43,7 @@ func (s *Step) requireInvariants(command *Command) {
 // requireMergeInvariants is requireInvariants for a merge.
 func requireMergeInvariants(left, right, merged *State) {
 	after := []*State{merged}
-	invariant.RequireNoError("I1", checkReferenceSpans([]*State{left, right}, after))
+	invariant.RequireNoError("I1", checkReferenceSpans([]*State{left, right}, after, left.Descriptor.Span.End))
 	invariant.RequireNoError("I2", checkPairsRemain(slices.Concat(left.listUnuploadedPairs(), right.listUnuploadedPairs()), after))
 }
 
@@ -104,8 +104,11 @@ func checkFloors(state *State) error {
 	return nil
 }
 
-// checkReferenceSpans fails if a table that before references supplies a further key in after.
-func checkReferenceSpans(before, after []*State) error {
+// checkReferenceSpans fails if a table that before references supplies a further key in after. Production checks only the
+// references that touch boundary, the key of a split or merge, since a map of all would double the worker's pause.
+func checkReferenceSpans(before, after []*State, boundary keyspace.Key) error {
+	isExhaustive := invariant.IsExhaustive()
+	isChecked := func(span keyspace.Span) bool { return isExhaustive || span.End == boundary || span.ContainsKey(boundary) }
 	type tableID struct {
 		object manifest.ObjectID
 		offset int64
@@ -113,12 +116,17 @@ func checkReferenceSpans(before, after []*State) error {
 	spansByTable := map[tableID][]keyspace.Span{}
 	for _, state := range before {
 		for reference := range state.Manifest.ListReferences() {
-			id := tableID{reference.Table.Object, reference.Table.Offset}
-			spansByTable[id] = append(spansByTable[id], reference.Span)
+			if isChecked(reference.Span) {
+				id := tableID{reference.Table.Object, reference.Table.Offset}
+				spansByTable[id] = append(spansByTable[id], reference.Span)
+			}
 		}
 	}
 	for _, state := range after {
 		for reference := range state.Manifest.ListReferences() {
+			if !isChecked(reference.Span) {
+				continue
+			}
 			spans, wasReferenced := spansByTable[tableID{reference.Table.Object, reference.Table.Offset}]
 			if wasReferenced && len(reference.Span.ListGaps(spans)) > 0 {
 				return fmt.Errorf("the table at offset %d of object %s has span %s in range %d, and had only %v",

@@ -54,10 +54,12 @@ func TestWrongTransitionsViolateInvariants(t *testing.T) {
 
 func TestWrongMergeViolatesInvariants(t *testing.T) {
 	left := newTestRange(t)
-	left.Manifest = left.Manifest.AddRun(newRun(1, 0, newSpan("a", "c")))
+	left.Manifest = left.Manifest.AddRun(newRun(1, 0, newSpan("a", "m")))
 	right := left.splitAt("m")
 	leftState := left.State
 	left.mergeWith(right)
+	invariant.SetExhaustive(false)
+	defer invariant.SetExhaustive(true)
 	for expectedName, change := range map[string]func(merged *State){
 		"I1": func(s *State) { s.Manifest.Runs = []manifest.Run{newRun(1, 0, newSpan("a", "z"))} },
 		"I2": func(s *State) { s.Pending = []Pair{leftState.getOpenPair()} },
