@@ -110,5 +110,6 @@ Overwriting a deferred file that still has a live table failed at seed 30.
 
 **Before 0.5,** the deletion without the ownership token went unfound again for over ten minutes of seeds. The fault's copy is pinned, and a pinned cluster now keeps everything old, so it had nothing to delete. The fault now unpins it first, and 18 of 60 seeds of the profile `copies` find the bug. The replacement for the snapshot barriers no longer compiled, and is updated.
 
-**"Confirm a disk on silence" now survives 2,000 seeds,** so `make planted-bugs` fails on it. It also survived 80 seeds each of the profiles `unwitnessed-rollback` and `old-disk`, and 80 with the lease's check of the position removed as well.
-In the logs of six seeds, the restored node mostly had no lease, or retired before it served; floors probably cover the rest, which was not shown. At least ten tests of `internal/replication/peer` fail with it. The fault probably needs a bucket outage at the same time; that was not built.
+**"Confirm a disk on silence" survived 2,000 seeds in 0.5.** It also survived 80 seeds each of the profiles `unwitnessed-rollback` and `old-disk`, and 80 with the lease's check of the position removed as well.
+In the logs of six seeds, the restored node mostly had no lease, or retired before it served; floors probably cover the rest, which was not shown. At least ten tests of `internal/replication/peer` fail with it. The guess that the fault needs a bucket outage was not tried.
+The fault now asks the node itself, before the witnesses return. Asking whether it may vote found nothing in 30 seeds, since that includes its floors. Asking whether its disk is confirmed fails 10 of 18 seeds of the profile.

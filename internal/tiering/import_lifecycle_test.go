@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/base/importmeta"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/version"
@@ -15,6 +16,8 @@ import (
 	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/upgrade"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/routing/importapi"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
@@ -416,4 +419,35 @@ func TestRunContinuesImportWithoutRecord(t *testing.T) {
 			f.requireImported(f.keys[990:1010]...)
 		})
 	}
+}
+
+func TestRunAfterPartlyEndedImportWithoutRecordRevivesNoKey(t *testing.T) {
+	runImportTest(t, func(f *importFixture) {
+		f.SplitAt(keyspace.Key(f.keys[1000]))
+		f.BeginImportWithoutRecord(f.options.Prefix)
+		f.DeleteRange(f.getSpan(990, 1010))
+		status, err := f.getClient().GetStatus("")
+		f.RequireNoError(err)
+		f.CommitCommand(keyspace.Key(f.keys[0]), &rangestate.Command{EndImport: &rangestate.EndImport{ID: status.Holds[0].ID}})
+		f.options.AllowsDeletedKeys = true
+		f.requireRefusal("may have been deleted")
+	})
+}
+
+// Release 0.5 stored such a record when a client of 0.4 ended an import.
+func TestRunAfterFinishedRecordWithoutInputNeedsNewBegin(t *testing.T) {
+	runImportTest(t, func(f *importFixture) {
+		f.DeleteRange(f.getSpan(990, 1010))
+		record := importmeta.Record{ID: 7, Prefix: f.options.Prefix, Phase: importmeta.PhaseOpen, IsInherited: true}
+		for sequence, phase := range []importmeta.Phase{importmeta.PhaseOpen, importmeta.PhaseFinished} {
+			record.Phase = phase
+			change := &importmeta.Change{ReadSequence: importmeta.Sequence(sequence), Record: record}
+			f.CommitCommand(keyspace.SystemKey, &rangestate.Command{System: &system.Command{ChangeImport: change}})
+		}
+		f.options.AllowsDeletedKeys = true
+		f.requireRefusal("has finished")
+		f.beginImport()
+		f.RequireNoError(f.runImport())
+		f.requireImported()
+	})
 }

@@ -16,7 +16,7 @@ const (
 	minCompressedSize = 1 << 10
 	// maxCompressedSize bounds what a few received bytes can allocate. It covers a full page of a scan.
 	maxCompressedSize = 1280 << 10
-	// MaxCompressedRequestSize is the largest frame that a node of release 0.3 decompresses.
+	// MaxCompressedRequestSize is the largest request frame that a router compresses.
 	MaxCompressedRequestSize = 512<<10 + FrameHeaderSize
 )
 
