@@ -30,4 +30,6 @@
 - **A map of all references at each split** took the split of a manifest of 10,000 references from 6.6–7.3 ms to 12.4–13.4 ms, during which its worker serves nothing. With only those at the boundary it takes 6.0–7.6 ms, against 5.5–7.6 ms without a check (three runs each, on a busy machine).
 - **The eviction's check first called `CountEvictable`,** like the eviction. A bug in that function would have passed both.
 
+The exhaustive checks add 2% to the CPU time of 16 simulator seeds (80.6 s against 79.2 s, one run each).
+
 The check of deletion numbers came from [a bug](bugs/hot-compaction-across-snapshot-revives-keys.md) that the simulator's comparison of contents found. No structural check replaces that comparison, which reads every table.

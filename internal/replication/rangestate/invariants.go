@@ -108,7 +108,9 @@ func checkFloors(state *State) error {
 // references that touch boundary, the key of a split or merge, since a map of all would double the worker's pause.
 func checkReferenceSpans(before, after []*State, boundary keyspace.Key) error {
 	isExhaustive := invariant.IsExhaustive()
-	isChecked := func(span keyspace.Span) bool { return isExhaustive || span.End == boundary || span.ContainsKey(boundary) }
+	isChecked := func(span keyspace.Span) bool {
+		return isExhaustive || span.End == boundary || span.ContainsKey(boundary)
+	}
 	type tableID struct {
 		object manifest.ObjectID
 		offset int64
