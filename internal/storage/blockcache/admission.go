@@ -2,6 +2,7 @@ package blockcache
 
 import (
 	"encoding/binary"
+	"iter"
 	"sync/atomic"
 )
 
@@ -23,6 +24,28 @@ func (m *recentMisses) recordMiss(key Key) bool {
 // so that uniform reads neither evict the working set nor write every block to disk.
 func (c *Cache) Offer(key Key, value []byte) {
 	if !c.HasFilled() || c.misses.recordMiss(key) {
+		c.Put(key, value)
+	}
+}
+
+// OfferExtent is Offer for adjacent values of one object, which it stores or declines together. It remembers only one key
+// in each sampleInterval, so it recognizes a repeated scan of several GiB.
+func (c *Cache) OfferExtent(values iter.Seq2[Key, []byte]) {
+	const sampleInterval = 256 << 10
+	isRepeated, byteCount := false, int64(0)
+	for key, value := range values {
+		isSample := byteCount == 0 || key.Offset/sampleInterval != (key.Offset+int64(len(value)))/sampleInterval
+		if isSample && c.misses.recordMiss(key) {
+			isRepeated = true
+		}
+		byteCount += GetRecordSize(int64(len(value)))
+	}
+	if isRepeated {
+		c.repeatedBytes.Add(byteCount)
+	} else if c.HasFilled() {
+		return
+	}
+	for key, value := range values {
 		c.Put(key, value)
 	}
 }

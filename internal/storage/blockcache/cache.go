@@ -52,11 +52,15 @@ type Cache struct {
 	limit          atomic.Int64
 	allocatedBytes atomic.Int64
 	appendedBytes  atomic.Int64
-	misses         recentMisses
+	hitBytes       atomic.Int64
+	// repeatedBytes counts the records of the extents that OfferExtent has stored again, until LendSpace resets it.
+	repeatedBytes atomic.Int64
+	misses        recentMisses
 
-	writeMutex *sched.Mutex // guards segments, their size and keys, and nextNumber
+	writeMutex *sched.Mutex // guards segments, their size and keys, nextNumber and loan
 	segments   []*segment   // oldest first
 	nextNumber uint64
+	loan       loan
 
 	indexMutex sync.RWMutex
 	index      recordIndex
@@ -155,6 +159,7 @@ func (c *Cache) GetInto(key Key, buffer *[]byte) ([]byte, bool) {
 		if length == len(record) {
 			var value []byte
 			if value, err = decodeRecord(key, record); err == nil {
+				c.hitBytes.Add(found.length)
 				if c.isNearEviction(found) {
 					c.Put(key, value)
 				}
@@ -191,6 +196,7 @@ func (c *Cache) dropUnreadableEntry(e entry, err error) {
 // Refresh counts as a hit on key, but reads the value only if that is needed to keep it. It reports whether key has a record.
 func (c *Cache) Refresh(key Key) bool {
 	found, isFound := c.findEntry(key)
+	c.hitBytes.Add(found.length)
 	if isFound && c.isNearEviction(found) {
 		buffer := recordBuffers.Get().(*[]byte)
 		defer recordBuffers.Put(buffer)
@@ -243,6 +249,7 @@ func (c *Cache) appendRecord(key Key, record []byte) error {
 	if err := c.evictSegments(max(available, 0)); err != nil || available < 0 {
 		return err
 	}
+	c.reclaimSpace(c.allocatedBytes.Load() + length + pageSize)
 	segmentSize := min(max(limit/segmentCount/pageSize*pageSize, minSegmentSize), maxSegmentSize)
 	if count := len(c.segments); count == 0 || c.segments[count-1].size > max(segmentSize-length, 0) {
 		if count > 0 {

@@ -2,6 +2,7 @@ package cold
 
 import (
 	"fmt"
+	"iter"
 	"sync"
 	"time"
 
@@ -56,32 +57,39 @@ var fetchPool = sync.Pool{New: func() any {
 // FinishRead implements objstore.ReadOwner. It caches the bytes before the fetch is forgotten, so a later reader finds
 // one or the other.
 func (f *fetch) FinishRead(data []byte, err error) {
-	r, start := f.reader, f.extent.start
+	r := f.reader
 	if err == nil && len(f.blocks) == 0 {
 		r.metrics.metadataFromBucket.Inc()
-		f.cache.Offer(start, data)
-	} else if err == nil {
-		offset, _ := f.blocks.GetExtent()
-		for _, block := range f.blocks {
-			key := blockcache.Key{Object: start.Object, Offset: start.Offset + block.Offset - offset}
-			if stored := block.Slice(data, offset); f.cache == r.blockCache {
-				r.offerBlock(key, stored, f.keyHash)
-			} else {
-				f.cache.Offer(key, stored)
-			}
+		f.cache.Offer(f.extent.start, data)
+	} else if err == nil && f.cache == r.blockCache {
+		for key, stored := range f.listBlocks(data) {
+			r.offerBlock(key, stored, f.keyHash)
 		}
+	} else if err == nil {
+		f.cache.OfferExtent(f.listBlocks(data))
 	}
 	r.fetchMutex.Lock()
 	defer r.fetchMutex.Unlock()
 	if err == nil && f.retainingScanBytes > 0 {
-		offset, _ := f.blocks.GetExtent()
-		for _, block := range f.blocks {
-			key := blockcache.Key{Object: start.Object, Offset: start.Offset + block.Offset - offset}
-			r.retainedBlocks.addBlock(key, block.Slice(data, offset), f.retainingScanBytes)
+		for key, stored := range f.listBlocks(data) {
+			r.retainedBlocks.addBlock(key, stored, f.retainingScanBytes)
 		}
 	}
 	f.retainingScanBytes = 0
 	delete(r.fetches, f.extent)
+}
+
+// listBlocks yields the cache key and the bytes of each block in data, the result of the fetch.
+func (f *fetch) listBlocks(data []byte) iter.Seq2[blockcache.Key, []byte] {
+	return func(yield func(blockcache.Key, []byte) bool) {
+		start := f.extent.start
+		offset, _ := f.blocks.GetExtent()
+		for _, block := range f.blocks {
+			if !yield(blockcache.Key{Object: start.Object, Offset: start.Offset + block.Offset - offset}, block.Slice(data, offset)) {
+				return
+			}
+		}
+	}
 }
 
 // retainOnFinish keeps the blocks of a GET that has outlasted its page. The caller holds f.

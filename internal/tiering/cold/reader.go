@@ -24,6 +24,7 @@ import (
 )
 
 // scanCacheDivisor gives long scans their own share of the block budget, so that they cannot evict the blocks of point reads.
+// They also borrow the space that those do not use.
 const scanCacheDivisor = 8
 
 // Options tunes a Reader. Zero values select the defaults.
@@ -101,7 +102,11 @@ func (r *Reader) openCaches(blockLimit, scanLimit, metadataLimit int64) error {
 		errs = append(errs, err)
 		return cache
 	}
-	r.blockCache, r.scanCache, r.metadataCache = openCache("cache/blocks", blockLimit), openCache("cache/scans", scanLimit), openCache("cache/metadata", metadataLimit)
+	r.blockCache, r.metadataCache = openCache("cache/blocks", blockLimit), openCache("cache/metadata", metadataLimit)
+	r.scanCache = openCache("cache/scans", blockLimit+scanLimit)
+	if errors.Join(errs...) == nil {
+		r.blockCache.LendSpace(r.scanCache, blockLimit, blockLimit+scanLimit)
+	}
 	return errors.Join(errs...)
 }
 
@@ -145,8 +150,7 @@ func (r *Reader) getCacheLimits() (blockLimit, scanLimit, metadataLimit int64) {
 
 func (r *Reader) applyCacheLimits() {
 	blockLimit, scanLimit, metadataLimit := r.getCacheLimits()
-	r.blockCache.SetLimit(blockLimit)
-	r.scanCache.SetLimit(scanLimit)
+	r.blockCache.LendSpace(r.scanCache, blockLimit, blockLimit+scanLimit)
 	r.metadataCache.SetLimit(metadataLimit)
 	r.metrics.blockCacheBytes.Set(float64(r.blockCache.GetAllocatedBytes() + r.scanCache.GetAllocatedBytes()))
 	r.metrics.metadataCacheBytes.Set(float64(r.metadataCache.GetAllocatedBytes()))
