@@ -3,8 +3,10 @@ package tiering_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/operations/upgrade"
@@ -40,6 +42,35 @@ func TestHotTablesArePackedOnlyAfterFinalization(t *testing.T) {
 		}
 		c.RequireContents()
 		c.EvictAll()
+		c.RequireContents()
+	})
+}
+
+func TestColdTablesNameTheirDelimiterOnlyAfterFinalization(t *testing.T) {
+	options := nodetest.Options{ClusterVersion: version.PreviousCluster, Settings: []string{"block_cache_size=0"}}
+	nodetest.Run(t, options, func(c *nodetest.Cluster) {
+		var keys []string
+		for index := range 400 {
+			keys = append(keys, fmt.Sprintf("m:%04d:%02d", index/20*2, index%20))
+		}
+		c.PutValue("v", keys...)
+		c.EvictAll()
+		// Only a filter of format 4 shows that the meter has no keys.
+		countGetsOfAbsentMeter := func() int64 {
+			c.Sleep(5 * time.Second)
+			startCount := c.Bucket.GetStats().Get
+			response := c.Router.Execute(kv.Request{Kind: kv.KindScan, Key: []byte("m:0007:"), End: []byte("m:0007;")}, c.GetDeadline())
+			c.RequireNoError(response.GetError())
+			return c.Bucket.GetStats().Get - startCount
+		}
+		if getCount := countGetsOfAbsentMeter(); getCount == 0 {
+			t.Error("before finalization the scan of an absent meter needed no GET")
+		}
+		c.RequireNoError(upgrade.FinalizeUpgrade(c.Router, c.GetDeadline()))
+		c.CompactSpan(keyspace.UserSpan)
+		if getCount := countGetsOfAbsentMeter(); getCount > 0 {
+			t.Errorf("after finalization the scan of an absent meter needed %d GETs", getCount)
+		}
 		c.RequireContents()
 	})
 }

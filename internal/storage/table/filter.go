@@ -9,15 +9,13 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 )
 
-// A filter holds the hash of each key and of each of its prefixes that ends in '/', except for factored keys.
+// A filter holds the hash of each key and of each of its prefixes that ends in its delimiter, except for factored keys.
 //
 // A key's head is its first headDepth parts, as in "m/0042/00001337/", and the rest is its tail. A stem is a start
 // of a tail that nearly every head has, as "h/" or "state". A key whose tail starts with a stem is factored: the filter
 // holds its head and its tail separately, each with its prefixes. Heads share their tails, so all keys of a head cost
 // about one hash. Each stem also has its least and greatest tail, which bound a scan within one head.
 // An irregular key has a stem and counts for its bounds, but is hashed whole: see late_keys.go.
-
-const prefixDelimiter = '/'
 
 type keyHash uint64
 
@@ -26,26 +24,12 @@ func hashKey(key []byte) keyHash { return keyHash(xxh3.Hash(key)) }
 // hashTail differs from hashKey, so that a tail does not match a key with the same bytes.
 func hashTail(tail []byte) keyHash { return ^hashKey(tail) }
 
-// findHeadLength returns the length of the first headDepth parts of key, or 0 if it has fewer delimiters.
-func findHeadLength(key []byte, headDepth int) int {
-	for i := 0; i < len(key) && headDepth > 0; i++ {
-		if key[i] == prefixDelimiter {
-			if headDepth--; headDepth == 0 {
-				return i + 1
-			}
-		}
-	}
-	return 0
-}
-
-// trimLastPart returns key up to and including its last delimiter.
-func trimLastPart(key []byte) []byte { return key[:bytes.LastIndexByte(key, prefixDelimiter)+1] }
-
 // Probe is a key with its filter hashes. A lookup that consults many tables computes them once.
 type Probe struct {
 	key  []byte
 	hash keyHash
-	// The other fields are for the headDepth of the last filter.
+	// The other fields are for the headDepth and the delimiter of the last filter.
+	delimiter             delimiter
 	headDepth, headLength int
 	headHash, tailHash    keyHash
 }
@@ -53,9 +37,10 @@ type Probe struct {
 // NewProbe returns the Probe of key, which it aliases.
 func NewProbe(key []byte) Probe { return Probe{key: key, hash: hashKey(key)} }
 
-func (p *Probe) splitKey(headDepth int) {
-	if p.headDepth != headDepth {
-		p.headDepth, p.headLength = headDepth, findHeadLength(p.key, headDepth)
+func (p *Probe) splitKey(headDepth int, delimiter delimiter) {
+	if p.headDepth != headDepth || (headDepth > 0 && p.delimiter != delimiter) {
+		p.headDepth, p.delimiter = headDepth, delimiter
+		p.headLength = delimiter.findHeadLength(p.key, headDepth)
 		p.headHash, p.tailHash = hashKey(p.key[:p.headLength]), hashTail(p.key[p.headLength:])
 	}
 }
@@ -73,6 +58,7 @@ type filter struct {
 	lines                   []byte
 	isRibbon, omitsPrefixes bool
 	hasIrregularKeys        bool
+	delimiter               delimiter
 	headDepth               int
 	stems                   []byte // encoded, longest prefix first
 }
@@ -86,7 +72,7 @@ func (f *filter) containsHash(hash keyHash) bool {
 
 // mayContainKey returns false only if the probe's key was not added.
 func (f *filter) mayContainKey(probe *Probe) bool {
-	if probe.splitKey(f.headDepth); probe.headLength == 0 {
+	if probe.splitKey(f.headDepth, f.delimiter); probe.headLength == 0 {
 		return f.containsHash(probe.hash)
 	}
 	if !f.containsHash(probe.headHash) {
@@ -105,7 +91,7 @@ func (f *filter) mayContainKey(probe *Probe) bool {
 // narrowSpan returns a part of span that holds all its added keys, or false if there are none.
 func (f *filter) narrowSpan(span keyspace.Span) (keyspace.Span, bool) {
 	common := []byte(span.Start[:countCommonPrefix(span)])
-	headLength := findHeadLength(common, f.headDepth)
+	headLength := f.delimiter.findHeadLength(common, f.headDepth)
 	if headLength == 0 {
 		return span, f.mayContainPrefix(common, hashKey)
 	}
@@ -122,7 +108,7 @@ func (f *filter) narrowSpan(span keyspace.Span) (keyspace.Span, bool) {
 			return span, !span.IsEmpty() && (f.mayContainPrefix(tail, hashTail) || f.hasIrregularKeys && f.mayContainPrefix(common, hashKey))
 		case bytes.HasPrefix(s.prefix, tail):
 			return span, true
-		case bytes.HasPrefix(s.prefix, trimLastPart(tail)):
+		case bytes.HasPrefix(s.prefix, f.delimiter.trimLastPart(tail)):
 			hasFactoredKeys = true
 		}
 	}
@@ -131,7 +117,7 @@ func (f *filter) narrowSpan(span keyspace.Span) (keyspace.Span, bool) {
 
 // mayContainPrefix tests prefix up to its last delimiter.
 func (f *filter) mayContainPrefix(prefix []byte, computeHash func([]byte) keyHash) bool {
-	prefix = trimLastPart(prefix)
+	prefix = f.delimiter.trimLastPart(prefix)
 	return len(prefix) == 0 || f.omitsPrefixes || f.containsHash(computeHash(prefix))
 }
 

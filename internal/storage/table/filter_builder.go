@@ -12,6 +12,7 @@ const recentTailBits = 14
 
 // filterBuilder collects the filter of one index page. It aliases the keys that it is given.
 type filterBuilder struct {
+	delimiter delimiter
 	headDepth int
 	stems     []stem // longest prefix first; minTail is nil until a tail is added
 	hashes    []keyHash
@@ -30,12 +31,12 @@ func (b *filterBuilder) addKey(key []byte, sharedLength int, isIrregular bool) {
 	switch {
 	case b.headDepth > 0 && (b.headLength == 0 || sharedLength < b.parentLength):
 		shared := key[:sharedLength]
-		b.headLength, b.parentLength, depth = 0, len(trimLastPart(shared)), bytes.Count(shared, []byte{prefixDelimiter})
+		b.headLength, b.parentLength, depth = 0, len(b.delimiter.trimLastPart(shared)), bytes.Count(shared, []byte{byte(b.delimiter)})
 	case sharedLength < b.headLength:
 		b.headLength, depth = 0, depth-1
 	}
 	for ; depth < b.headDepth && position < len(key); position++ {
-		if key[position] == prefixDelimiter {
+		if key[position] == byte(b.delimiter) {
 			b.hashes = append(b.hashes, hashKey(key[:position+1]))
 			if depth++; depth == b.headDepth {
 				b.headLength = position + 1
@@ -48,7 +49,7 @@ func (b *filterBuilder) addKey(key []byte, sharedLength int, isIrregular bool) {
 		return
 	}
 	for {
-		partLength := bytes.IndexByte(key[position:], prefixDelimiter) + 1
+		partLength := bytes.IndexByte(key[position:], byte(b.delimiter)) + 1
 		if position += partLength; partLength == 0 || position == len(key) {
 			break
 		}
@@ -77,13 +78,13 @@ func (b *filterBuilder) addTail(key []byte, isIrregular bool) bool {
 		}
 		if isIrregular {
 			for b.hasIrregularKeys = true; len(key) > b.headLength && b.addTailHash(hashKey(key)); {
-				key = trimLastPart(key[:len(key)-1])
+				key = b.delimiter.trimLastPart(key[:len(key)-1])
 			}
 			return true
 		}
 		// A tail that is already there has all its prefixes there too.
 		for b.addTailHash(hashTail(tail)) && len(tail) > 0 {
-			tail = trimLastPart(tail[:len(tail)-1])
+			tail = b.delimiter.trimLastPart(tail[:len(tail)-1])
 		}
 		return true
 	}

@@ -1,13 +1,16 @@
 package table
 
+import "slices"
+
 // FilterLocation locates the Bloom filter in the root of a table with one index page. A lookup that keeps it can
 // exclude the table with one line of the root. The zero value means that the root must be searched.
 type FilterLocation uint32
 
-// A FilterLocation is the filter's offset in the root, its line count and its head depth.
+// A FilterLocation is the filter's offset in the root, its line count, its index in delimiterRules and its head depth.
 const (
-	headDepthBits    = 4
-	lineCountBits    = 12
+	headDepthBits    = 3
+	delimiterBits    = 3
+	lineCountBits    = 10
 	filterOffsetBits = 16
 )
 
@@ -22,10 +25,11 @@ func LocateFilter(info *Info, root []byte) FilterLocation {
 		return 0
 	}
 	offset, lineCount := len(root)-len(page.filter.lines), len(page.filter.lines)/filterLineSize
-	if offset >= 1<<filterOffsetBits || lineCount >= 1<<lineCountBits || page.filter.headDepth >= 1<<headDepthBits {
+	ruleIndex := slices.IndexFunc(delimiterRules[:], func(rule delimiterRule) bool { return rule.delimiter == page.filter.delimiter })
+	if offset >= 1<<filterOffsetBits || lineCount >= 1<<lineCountBits || ruleIndex < 0 || page.filter.headDepth >= 1<<headDepthBits {
 		return 0
 	}
-	return FilterLocation((offset<<lineCountBits|lineCount)<<headDepthBits | page.filter.headDepth)
+	return FilterLocation(((offset<<lineCountBits|lineCount)<<delimiterBits|ruleIndex)<<headDepthBits | page.filter.headDepth)
 }
 
 // LineQuery is the test of one key against one line of a filter.
@@ -34,11 +38,13 @@ type LineQuery uint64
 // SelectLine returns the offset in the root of the line that decides about the probe's key. l must not be zero.
 func (l FilterLocation) SelectLine(probe *Probe) (offset int, query LineQuery) {
 	hash := probe.hash
-	if probe.splitKey(int(l % (1 << headDepthBits))); probe.headLength > 0 {
+	headDepth, ruleIndex := l%(1<<headDepthBits), l>>headDepthBits%(1<<delimiterBits)
+	if probe.splitKey(int(headDepth), delimiterRules[ruleIndex].delimiter); probe.headLength > 0 {
 		hash = probe.headHash
 	}
-	lineIndex, probes := locateLine(int(l>>headDepthBits%(1<<lineCountBits)), hash)
-	return int(l>>(headDepthBits+lineCountBits)) + lineIndex*filterLineSize, LineQuery(probes)
+	l >>= headDepthBits + delimiterBits
+	lineIndex, probes := locateLine(int(l%(1<<lineCountBits)), hash)
+	return int(l>>lineCountBits) + lineIndex*filterLineSize, LineQuery(probes)
 }
 
 // MayMatch returns false only if the table has no entry for the key.

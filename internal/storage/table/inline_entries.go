@@ -49,7 +49,7 @@ func (c *inlineCollector) addEntry(batch *keyBatch, key, value []byte, isTombsto
 	keyIndex := len(batch.keys) - 1
 	sharedLength := int(batch.keys[keyIndex].sharedLength)
 	if batch.keys[keyIndex].isGroupStart {
-		c.isCollecting, sharedLength = !c.isDisabled && c.startGroup(key, batch.groupPrefixLength, keyIndex), 0
+		c.isCollecting, sharedLength = !c.isDisabled && c.startGroup(batch, key, keyIndex), 0
 	}
 	if !c.isCollecting {
 		return
@@ -65,11 +65,12 @@ func (c *inlineCollector) addEntry(batch *keyBatch, key, value []byte, isTombsto
 	group.endKey, group.end = keyIndex+1, len(c.entries)
 }
 
-func (c *inlineCollector) startGroup(key []byte, prefixLength, keyIndex int) (isCandidate bool) {
+func (c *inlineCollector) startGroup(batch *keyBatch, key []byte, keyIndex int) (isCandidate bool) {
+	prefixLength := batch.groupPrefixLength
 	if prefixLength == 0 || prefixLength == len(key) || !isDigit(key[prefixLength]) {
 		return false
 	}
-	period := key[len(trimLastPart(key[:prefixLength-1])):prefixLength]
+	period := key[len(batch.delimiter.trimLastPart(key[:prefixLength-1])):prefixLength]
 	if bytes.Equal(period, c.lastRejected) {
 		return false
 	}

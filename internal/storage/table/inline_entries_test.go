@@ -40,7 +40,7 @@ func TestScanOfACorrectedDayReadsNoBlock(t *testing.T) {
 			}
 		}
 		for meter := 7; meter < meterCount; meter += meterCount / correctedMeterCount {
-			requireSpan(keyspace.NewPrefixSpan(keyspace.Key(trimLastPart([]byte(getReadingKey(meter, 720))))))
+			requireSpan(keyspace.NewPrefixSpan(keyspace.Key(defaultDelimiter.trimLastPart([]byte(getReadingKey(meter, 720))))))
 			requireSpan(keyspace.Span{Start: keyspace.Key(getReadingKey(meter, 900)), End: keyspace.Key(getReadingKey(meter, 1500))})
 		}
 		if name == "columnar" && readCount > 0 {

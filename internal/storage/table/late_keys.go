@@ -53,7 +53,7 @@ func (b *keyBatch) computeDistances(first, end int) []int64 {
 	firstKey := b.getKey(first)
 	var positionBuffer [maxDigitCount]int
 	positions := positionBuffer[:0]
-	for position, start := len(firstKey)-1, len(trimLastPart(firstKey)); position >= start && len(positions) < maxDigitCount; position-- {
+	for position, start := len(firstKey)-1, len(b.delimiter.trimLastPart(firstKey)); position >= start && len(positions) < maxDigitCount; position-- {
 		if isDigit(firstKey[position]) {
 			positions = append(positions, position)
 		}
@@ -138,7 +138,7 @@ func (b *keyBatch) markIrregularTails(headDepth int, stems []stem) {
 		key := b.getKey(i)
 		if headLength == 0 || int(b.keys[i].sharedLength) < headLength {
 			recordPair(previous, &headBound)
-			previous, headLength = &headBound, findHeadLength(key, headDepth)
+			previous, headLength = &headBound, b.delimiter.findHeadLength(key, headDepth)
 		}
 		if headLength == 0 || b.keys[i].isInSeries {
 			continue

@@ -46,7 +46,7 @@ func TestLateKeysDoNotMatchTheirNeighbours(t *testing.T) {
 				t.Errorf("%s %+v: %d of %d keys of older tables match", name, shape, matchCount, probeCount)
 			}
 			for key := range entries {
-				prefixSpan := keyspace.NewPrefixSpan(keyspace.Key(trimLastPart([]byte(key))))
+				prefixSpan := keyspace.NewPrefixSpan(keyspace.Key(defaultDelimiter.trimLastPart([]byte(key))))
 				if !table.mayContain(key) || key[len(key)-3] == '2' && table.metadata.NewCursor(prefixSpan, Forward).PeekBlock(0) == nil {
 					t.Fatalf("%s %+v: the key %q or its prefix is excluded", name, shape, key)
 				}

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// formatVersion is that of the pages that need version.Cluster6: those of a table with a packed block.
+	// formatVersion is that of the pages that need version.Cluster6: those with flagDelimiter, and those of a table with a packed block.
 	formatVersion = version.Table
 	// columnarFormatVersion is that of the other pages of a table that can have columnar blocks.
 	columnarFormatVersion = 3
@@ -27,6 +27,8 @@ const (
 	flagIrregularKeys
 	// flagInlineEntries needs format version 3 too.
 	flagInlineEntries
+	// flagDelimiter marks a page that names its delimiter. It needs format version 4.
+	flagDelimiter
 )
 
 var errMalformedIndex = fmt.Errorf("%w: malformed table index or filter", codec.ErrCorrupt)
@@ -51,6 +53,10 @@ func (p *indexPage) parsePage(info *Info, data []byte) error {
 		return reader.GetError()
 	}
 	p.filter.isRibbon, p.filter.headDepth = flags&flagRibbonFilter != 0, int(reader.ReadUint8())
+	p.filter.delimiter = defaultDelimiter
+	if flags&flagDelimiter != 0 {
+		p.filter.delimiter = delimiter(reader.ReadUint8())
+	}
 	p.filter.omitsPrefixes, p.filter.hasIrregularKeys = flags&flagNoPrefixes != 0, flags&flagIrregularKeys != 0
 	blockOffset := reader.ReadUvarint()
 	if p.filter.stems, p.inlineGroups = reader.ReadBytes(), nil; flags&flagInlineEntries != 0 {

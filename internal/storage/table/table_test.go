@@ -179,12 +179,22 @@ func drawEntityEntries(t *rapid.T) map[string]testEntry {
 	return entries
 }
 
+func replaceDelimiters(entries map[string]testEntry, delimiter string) map[string]testEntry {
+	replaced := map[string]testEntry{}
+	for key, entry := range entries {
+		entry.key = strings.ReplaceAll(key, "/", delimiter)
+		replaced[entry.key] = entry
+	}
+	return replaced
+}
+
 func TestTableMatchesMap(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		entries := drawEntries(t)
 		if rapid.Bool().Draw(t, "hasEntities") {
 			entries = drawEntityEntries(t)
 		}
+		entries = replaceDelimiters(entries, rapid.SampledFrom([]string{"/", "/", ":", ":", "_", ":-"}).Draw(t, "delimiter"))
 		table := buildVersionedTable(t, entries, WriterOptions{
 			BlockSize:         rapid.IntRange(0, 600).Draw(t, "blockSize"),
 			Compression:       rapid.SampledFrom([]Compression{CompressionNone, CompressionFast, CompressionZstd}).Draw(t, "compression"),

@@ -36,6 +36,7 @@ func parseVersion1Index(info *Info, data []byte) (version1Index, error) {
 		return version1Index{}, version.CheckFormat("the table", int(found), formatVersion)
 	}
 	index := version1Index{dataSize: info.GetMetadataOffset()}
+	index.filter.delimiter = defaultDelimiter
 	index.filter.omitsPrefixes = flags&version1PrefixFilter == 0
 	index.records, index.keys, index.filter.lines = reader.ReadBytes(), reader.ReadBytes(), reader.GetRemaining()
 	filterSize := len(index.filter.lines)
@@ -125,7 +126,7 @@ func (c *Cursor) listVersion1Blocks(data []byte) error {
 func (b *indexBuilder) appendVersion1Metadata(buffer []byte) []byte {
 	var records, lastKeys []byte
 	keys, blocks := b.batch.keys, b.blocks
-	b.filter.headDepth = 0
+	b.filter.headDepth, b.filter.delimiter = 0, defaultDelimiter
 	defer b.filter.resetPage()
 	for i := range keys {
 		b.filter.addKey(b.batch.getKey(i), int(keys[i].sharedLength), false)
