@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/curlew-grid/tierkv/internal/base/invariant"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
@@ -72,7 +73,7 @@ type workerLoad struct {
 	*nodetest.Cluster
 	managers                  []*multiraft.Manager
 	ranges                    []loadedRange
-	batches                   [3][]*kv.Call
+	batches                   [5][]*kv.Call
 	putBatch                  kv.PutBatch
 	freeCalls                 []*kv.Call
 	nextRangeIndex            int
@@ -163,7 +164,7 @@ func (l *workerLoad) submitPuts(putCount int) {
 	}
 }
 
-func newWorkerLoad(c *nodetest.Cluster, workerTime *time.Duration) *workerLoad {
+func newWorkerLoad(c *nodetest.Cluster, workerTime *time.Duration, prepare func(*nodetest.Cluster)) *workerLoad {
 	var boundaries []keyspace.Key
 	for index := range *workerRangeCount {
 		boundaries = append(boundaries, keyspace.Key(fmt.Sprintf("meter/%09d/", index)))
@@ -171,9 +172,10 @@ func newWorkerLoad(c *nodetest.Cluster, workerTime *time.Duration) *workerLoad {
 	c.SplitAt(boundaries...)
 	c.RequireNoError(admin.WaitUntilBalanced(c.Router, c.GetDeadline()))
 	c.SetSetting("auto_balance", "false")
-	c.Sleep(time.Second)
+	prepare(c)
+	c.Sleep(3 * time.Second)
 	load := &workerLoad{Cluster: c}
-	for index, member := range c.Nodes {
+	for index, member := range slices.DeleteFunc(slices.Clone(c.Nodes), func(m *nodetest.Member) bool { return m.Node == nil }) {
 		manager := member.GetHost().(interface{ GetManager() *multiraft.Manager }).GetManager()
 		manager.WrapWorkerSignals(func(signal sched.Signal) sched.Signal {
 			return &timedSignal{Signal: signal, total: workerTime}
@@ -201,12 +203,35 @@ func prepareHeap() {
 	}
 }
 
-// BenchmarkWorkers measures the CPU time of a node's workers for one put. All three nodes share one core's cache.
+// BenchmarkWorkers measures the CPU time of a node's workers for one put. All nodes share one core's cache.
 // Run it with -cpu 1 -benchtime 500000x.
 func BenchmarkWorkers(b *testing.B) {
-	nodetest.Run(b, nodetest.Options{MemoryLimit: 256 << 20}, func(c *nodetest.Cluster) {
+	invariant.SetExhaustive(false)
+	defer invariant.SetExhaustive(true)
+	for _, variant := range []struct {
+		name      string
+		nodeCount int
+		prepare   func(*nodetest.Cluster)
+	}{
+		{"healthy", 3, func(*nodetest.Cluster) {}},
+		{"five replicas", 5, func(*nodetest.Cluster) {}},
+		{"member down", 3, func(c *nodetest.Cluster) { c.KillNode(c.Nodes[2]) }},
+		{"feed", 3, func(c *nodetest.Cluster) { c.CreateFeed("readings", "meter/") }},
+		{"slow syncs", 3, func(c *nodetest.Cluster) {
+			for _, member := range c.Nodes {
+				c.SetSyncLatency(member, 40*time.Millisecond)
+			}
+		}},
+	} {
+		b.Run(variant.name, func(b *testing.B) { measureWorkers(b, variant.nodeCount, variant.prepare) })
+	}
+}
+
+func measureWorkers(b *testing.B, nodeCount int, prepare func(*nodetest.Cluster)) {
+	options := nodetest.Options{MemoryLimit: 1 << 30, NodeCount: nodeCount, Settings: []string{fmt.Sprint("replicas=", nodeCount)}}
+	nodetest.Run(b, options, func(c *nodetest.Cluster) {
 		var workerTime time.Duration
-		load := newWorkerLoad(c, &workerTime)
+		load := newWorkerLoad(c, &workerTime, prepare)
 		load.submitPuts(150 * len(load.ranges))
 		defer debug.SetGCPercent(debug.SetGCPercent(-1))
 		prepareHeap()
@@ -216,6 +241,8 @@ func BenchmarkWorkers(b *testing.B) {
 			c.RequireNoError(pprof.StartCPUProfile(file))
 			defer pprof.StopCPUProfile()
 		}
+		const metric = "tierkv_log_entries_total"
+		steadyCount, entryCount := c.SumMetric(metric, "steady"), c.SumMetric(metric)
 		workerTime = 0
 		putCount := 0
 		for b.Loop() {
@@ -223,7 +250,8 @@ func BenchmarkWorkers(b *testing.B) {
 				load.submitPuts(putsPerRound)
 			}
 		}
-		b.ReportMetric(float64(workerTime)/float64(putCount*len(c.Nodes)), "worker-ns/put/node")
+		b.ReportMetric(float64(workerTime)/float64(putCount*len(load.managers)), "worker-ns/put/node")
+		b.ReportMetric(100*(c.SumMetric(metric, "steady")-steadyCount)/(c.SumMetric(metric)-entryCount), "%steady")
 		c.WaitUntil("all calls are complete", func() bool { return load.doneCount == load.submittedCount })
 		if load.failureCount > 0 {
 			b.Errorf("%d of %d calls failed", load.failureCount, load.submittedCount)
