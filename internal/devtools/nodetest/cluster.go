@@ -20,7 +20,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
-	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
+	"github.com/curlew-grid/tierkv/internal/replication/raftwire"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 	"github.com/curlew-grid/tierkv/internal/server/auth"
 	"github.com/curlew-grid/tierkv/internal/server/node"
@@ -72,7 +72,7 @@ type Cluster struct {
 	filters []*MessageFilter
 	// stoppedRanges exchange no Raft messages.
 	stoppedRanges []keyspace.RangeID
-	decoder       multiraft.EnvelopeDecoder
+	decoder       raftwire.EnvelopeDecoder
 	// membersByAddress holds the member that last started at each address.
 	membersByAddress map[string]*Member
 	expected         map[string]string

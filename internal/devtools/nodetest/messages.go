@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
-	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
 	"github.com/curlew-grid/tierkv/internal/replication/peer"
+	"github.com/curlew-grid/tierkv/internal/replication/raftwire"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
 )
 
@@ -47,7 +47,7 @@ func (c *Cluster) omitStoppedRanges(header, payload []byte) (_, _ []byte) {
 	if len(c.stoppedRanges) == 0 || !peer.IsMessageFrame(header) {
 		return header, payload
 	}
-	payload, err := multiraft.OmitRanges(payload, c.stoppedRanges)
+	payload, err := raftwire.OmitRanges(payload, c.stoppedRanges)
 	c.RequireNoError(err)
 	return peer.ResealHeader(header, payload), payload
 }

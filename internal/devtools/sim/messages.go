@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
 	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
 	"github.com/curlew-grid/tierkv/internal/replication/peer"
+	"github.com/curlew-grid/tierkv/internal/replication/raftwire"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
 )
 
@@ -52,7 +53,7 @@ type heartbeatRound struct {
 // messageState is what the simulator derives from Raft traffic.
 type messageState struct {
 	filters      []*messageFilter
-	decoder      multiraft.EnvelopeDecoder
+	decoder      raftwire.EnvelopeDecoder
 	acknowledged map[replicaKey]acknowledgements
 	// heartbeats has the last one from each replica to each other.
 	heartbeats map[replicaPair]heartbeatRound

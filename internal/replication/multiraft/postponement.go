@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/platform/admission"
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
+	"github.com/curlew-grid/tierkv/internal/replication/raftwire"
 	"github.com/curlew-grid/tierkv/internal/replication/stream"
 	"github.com/curlew-grid/tierkv/internal/storage/diskbudget"
 )
@@ -36,7 +37,7 @@ func (w *worker) postponeRequests(events *inbox, now time.Time) (mayPostpone boo
 		postponedSize, keptSize := len(postponed.messageData), len(kept.messageData)
 		for reader := codec.NewReader(envelopes); reader.HasMore(); {
 			envelope, target := reader.GetRemaining(), &kept
-			if rangeID, body := readEnvelopeHeader(&reader); rangeID == streamRangeID && stream.IsFrame(body) || rangeID != streamRangeID && consensus.IsLeaderRequest(body) {
+			if rangeID, body := raftwire.ReadEnvelopeHeader(&reader); rangeID == raftwire.StreamRangeID && stream.IsFrame(body) || rangeID != raftwire.StreamRangeID && consensus.IsLeaderRequest(body) {
 				target = &postponed
 			}
 			target.messageData = append(target.messageData, envelope[:len(envelope)-len(reader.GetRemaining())]...)

@@ -90,26 +90,6 @@ func FuzzReplayRecord(f *testing.F) {
 	})
 }
 
-func readEnvelope(reader *codec.Reader, envelope *replica.Envelope) error {
-	rangeID, body := readEnvelopeHeader(reader)
-	return decodeEnvelope(rangeID, body, envelope)
-}
-
-func FuzzReadEnvelope(f *testing.F) {
-	f.Add(appendEnvelope(nil, &replica.Envelope{RangeID: 300, GroupID: 7, ReplicatedIndex: 9, Message: &consensus.Message{
-		Kind: consensus.MessageAppend, From: 1, To: 2, Term: 6, Index: 10, Entries: []consensus.Entry{{Index: 11, Term: 6, Data: []byte("x")}},
-	}}))
-	f.Fuzz(func(t *testing.T, payload []byte) {
-		first, second := replica.Envelope{Message: &consensus.Message{}}, replica.Envelope{Message: &consensus.Message{}}
-		if reader := codec.NewReader(payload); readEnvelope(&reader, &first) != nil {
-			return
-		}
-		if reader := codec.NewReader(appendEnvelope(nil, &first)); readEnvelope(&reader, &second) != nil || !reflect.DeepEqual(first, second) {
-			t.Fatalf("envelope %+v became %+v", first.Message, second.Message)
-		}
-	})
-}
-
 func FuzzLoadCheckpoint(f *testing.F) {
 	saved := &replica.Checkpoint{
 		RangeID: testRangeID, ReplicaID: 2, Applied: replica.InitialPosition, State: newFuzzState(), Entries: []consensus.Entry{{Index: 11, Term: 6, Data: []byte("x")}},
