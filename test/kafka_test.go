@@ -93,7 +93,7 @@ func TestReportsPassThroughKafkaExactlyWhileProcessesFail(t *testing.T) {
 	}
 
 	stream.sendReports()
-	waitUntilConnectorShows(t, sinks[0], "/metrics", `records_total{result="stored"} [1-9]`)
+	waitUntilCommitted()
 	stream.sendReports()
 	leader := c.findLeader("m/0042/00000000/state")
 	leader.Kill()
@@ -130,6 +130,7 @@ func TestReportsPassThroughKafkaExactlyWhileProcessesFail(t *testing.T) {
 	})
 	for _, process := range append(sinks, sources...) {
 		waitUntilConnectorShows(t, process, "/readyz", "ok")
+		waitUntilConnectorShows(t, process, "/metrics", "tierkv_kafka_paused 0")
 		process.Stop()
 		if log := process.GetLogTail(); !strings.Contains(log, "has stopped") {
 			t.Errorf("after SIGTERM, the log of a %s ends with %s", process.Name, log)

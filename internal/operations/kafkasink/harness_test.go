@@ -25,7 +25,8 @@ import (
 const (
 	testGroup, reportTopic, deadLetterTopic = "sinks", "reports", "rejected"
 	testPartitionCount                      = 4
-	testSessionTimeout                      = 2 * time.Second
+	// shortSessionTimeout is for tests that wait for a rebalance, and tolerate an unintended one.
+	shortSessionTimeout = 2 * time.Second
 )
 
 var requireNoError = testcheck.RequireNoError
@@ -106,6 +107,8 @@ type testSystem struct {
 	t     *testing.T
 	kafka *kafkatest.Cluster
 	nodes *rpctest.Cluster
+	// sessionTimeout is that of the sinks that start later, or zero for the default.
+	sessionTimeout time.Duration
 
 	mutex sync.Mutex
 	rows  storeModel
@@ -209,7 +212,7 @@ type runningSink struct {
 func (s *testSystem) startSink(config Config, adjustments ...func(*Sink)) *runningSink {
 	logger := slog.New(slog.DiscardHandler)
 	dialer, err := kafkaclient.NewDialer(
-		kafkaclient.Config{Brokers: s.kafka.ListenAddrs(), Group: testGroup, SessionTimeout: testSessionTimeout}, logger)
+		kafkaclient.Config{Brokers: s.kafka.ListenAddrs(), Group: testGroup, SessionTimeout: s.sessionTimeout}, logger)
 	requireNoError(s.t, err)
 	sink, err := NewSink(config, dialer, logger, prometheus.NewRegistry())
 	requireNoError(s.t, err)

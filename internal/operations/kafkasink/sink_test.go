@@ -45,6 +45,7 @@ func requireErrorText(t *testing.T, err, class error, text string) {
 
 func TestRowsAreExactThroughRefusalsAndRebalances(t *testing.T) {
 	s := startSystem(t)
+	s.sessionTimeout = shortSessionTimeout
 	faults := rand.New(rand.NewPCG(1, 1))
 	s.setInterceptor(func(call *kv.Call) bool {
 		if faults.IntN(100) != 0 {
@@ -165,6 +166,7 @@ func TestDelayedAttemptCannotUndoACorrection(t *testing.T) {
 
 func TestExpelledSinkCannotUndoACorrectionOfTheNextOwner(t *testing.T) {
 	s := startSystem(t)
+	s.sessionTimeout = shortSessionTimeout
 	isHeld, release := s.holdFirstWrite()
 	s.kafka.ProduceRecords(newReport(0, 1, 10))
 	// Only the lease bounds the deadline of its write.
