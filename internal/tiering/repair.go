@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/snapshotmeta"
+	"github.com/curlew-grid/tierkv/internal/replication/lastcopy"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/routing/rangewalk"
@@ -132,6 +133,7 @@ func repairReference(services *nodeapi.Services, state *rangestate.State, reques
 	if err != nil || len(remaining) != 1 || remaining[0].Span != reference.Span {
 		return kv.NewError(kv.StatusRetry, "the reference to object %s has changed (error: %v)", reference.Table.Object, err)
 	}
+	lastcopy.ReportRebuild(services.Router, lastcopy.RebuildReport{Reference: reference})
 	return rebuildErr
 }
 

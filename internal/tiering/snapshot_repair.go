@@ -13,6 +13,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/snapshotmeta"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/replication/lastcopy"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/routing/rangewalk"
@@ -86,14 +87,19 @@ func repairSnapshots(services *nodeapi.Services, request snapshotRepairRequest, 
 		if span.IsEmpty() {
 			continue
 		}
-		// Exact generations imply cluster version 5, whose collector is the first to keep a replacement.
-		if !reference.HasExactGenerations || snapshot.ClusterID != services.ClusterID {
-			failures = append(failures, fmt.Errorf("snapshot %q: the table is from an import, an earlier release or another cluster", snapshot.Name))
-			continue
-		}
 		request.Snapshot = snapshot
-		if err := rangewalk.CallAll(services.Router, repairSnapshot, request, newRepairWalk(services, span), func(repairedSpan) {}); err != nil {
+		err := errors.New("the table is from an import, an earlier release or another cluster")
+		// Exact generations imply cluster version 5, whose collector is the first to keep a replacement.
+		if reference.HasExactGenerations && snapshot.ClusterID == services.ClusterID {
+			err = rangewalk.CallAll(services.Router, repairSnapshot, request, newRepairWalk(services, span), func(repairedSpan) {})
+		}
+		if err != nil {
 			failures = append(failures, fmt.Errorf("snapshot %q: %w", snapshot.Name, err))
+		}
+		// The generations of another cluster's table say nothing about the hot tables.
+		if snapshot.ClusterID == services.ClusterID {
+			report := lastcopy.RebuildReport{Reference: reference, SnapshotID: snapshot.ID, IsRebuilt: err == nil}
+			lastcopy.ReportRebuild(services.Router, report)
 		}
 	}
 	return errors.Join(failures...)

@@ -6,8 +6,6 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
-	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
-	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 	"github.com/curlew-grid/tierkv/internal/storage/deletion"
 	"github.com/curlew-grid/tierkv/internal/storage/engine"
@@ -35,9 +33,8 @@ func (h heldGenerations) hasReached(span keyspace.Span, generation keyspace.Gene
 	return h.Uploaded.CoversSpan(span, deletion.Number(max(generation, 1)-1))
 }
 
-type copyCheckResult struct {
-	verdict nodeapi.EvictionVerdict
-	damaged []manifest.Reference
+func (h heldGenerations) hasTable(hot engine.Reference) bool {
+	return h.hasReached(hot.Span, hot.Generation) && h.Evicted.FindMax(hot.Span) < deletion.Number(hot.Generation)
 }
 
 // damageReport names a damaged object for which this node has recently kept the hot copies of a range.
@@ -51,7 +48,8 @@ type damageReport struct {
 func (k *Keeper) queryHeldGenerations(rangeID keyspace.RangeID, nodeIDs []keyspace.NodeID) []heldGenerations {
 	held, deadline := make([]heldGenerations, len(nodeIDs)), k.getDeadline(callTimeout/2)
 	_ = sched.RunParallel(k.Scheduler, len(nodeIDs), len(nodeIDs), func(index int) error {
-		if generations, err := router.CallNode(k.Router, getHeldGenerationsMethod, nodeIDs[index], rangeID, deadline); err == nil {
+		generations, err := router.CallNode(k.Router, getHeldGenerationsMethod, nodeIDs[index], rangeID, deadline)
+		if err == nil {
 			held[index] = generations
 		}
 		return nil
@@ -61,39 +59,38 @@ func (k *Keeper) queryHeldGenerations(rangeID keyspace.RangeID, nodeIDs []keyspa
 
 // selectLastCopies returns, as one run each, the references that no remaining replica can rebuild, if c can or has
 // writes of them that all of those lack.
-func (c hotCopies) selectLastCopies(references []manifest.Reference, remaining []heldGenerations) (selected []manifest.Run) {
-	lastTables := nodeapi.Eviction{References: slices.DeleteFunc(slices.Clone(c.tables), func(hot engine.Reference) bool {
-		return slices.ContainsFunc(remaining, func(held heldGenerations) bool {
-			return held.hasReached(hot.Span, hot.Generation) && held.Evicted.FindMax(hot.Span) < deletion.Number(hot.Generation)
-		})
+func (c hotCopies) selectLastCopies(references []manifest.Reference, remaining []heldGenerations) []manifest.Run {
+	lastTables := Eviction{References: slices.DeleteFunc(slices.Clone(c.tables), func(hot engine.Reference) bool {
+		return slices.ContainsFunc(remaining, func(held heldGenerations) bool { return held.hasTable(hot) })
 	})}
+	var selected []manifest.Run
 	for _, reference := range references {
 		canRebuild := func(held heldGenerations) bool {
-			return held.hasReached(reference.Span, max(reference.Table.OldestGeneration, reference.NewestGeneration)) && reference.CanBeRebuilt(held.Evicted, c.floors)
+			newest := max(reference.Table.OldestGeneration, reference.NewestGeneration)
+			return held.hasReached(reference.Span, newest) && reference.CanBeRebuilt(held.Evicted, c.floors)
 		}
-		if !slices.ContainsFunc(remaining, canRebuild) && (reference.CanBeRebuilt(c.evicted, c.floors) || lastTables.DropsCopies(&reference)) {
+		if slices.ContainsFunc(remaining, canRebuild) {
+			continue
+		}
+		if reference.CanBeRebuilt(c.evicted, c.floors) || lastTables.DropsCopies(&reference) {
 			selected = append(selected, manifest.Run{reference})
 		}
 	}
 	return selected
 }
 
-// startCopyCheck asks the guard, on a new task, whether copies may be dropped as far as lastCopies are concerned.
-func (k *Keeper) startCopyCheck(cause nodeapi.EvictionCause, copies hotCopies, lastCopies []manifest.Run) *sched.Future[copyCheckResult] {
-	future := sched.NewFuture[copyCheckResult](k.Scheduler)
-	if len(lastCopies) == 0 || k.guard == nil {
-		future.Resolve(copyCheckResult{}, nil)
+// startCopyCheck decides, on a new task, whether copies may be dropped as far as lastCopies are concerned.
+func (k *Keeper) startCopyCheck(cause Cause, copies hotCopies, lastCopies []manifest.Run) *sched.Future[Decision] {
+	future := sched.NewFuture[Decision](k.Scheduler)
+	if len(lastCopies) == 0 {
+		future.Resolve(Decision{Verdict: VerdictAllowed}, nil)
 		return future
 	}
-	k.Scheduler.Go(func() {
-		var result copyCheckResult
-		result.verdict = k.guard(cause, []nodeapi.Eviction{{
-			State:  &rangestate.State{Descriptor: keyspace.Descriptor{Span: copies.span}, Manifest: manifest.Manifest{Runs: lastCopies}},
-			Before: copies.evicted, After: allGenerations, References: copies.tables,
-			OnDamage: func(reference *manifest.Reference) { result.damaged = append(result.damaged, *reference) },
-		}})[0]
-		future.Resolve(result, nil)
-	})
+	eviction := Eviction{
+		Span: copies.span, Cold: manifest.Manifest{Runs: lastCopies},
+		Before: copies.evicted, After: allGenerations, References: copies.tables,
+	}
+	k.Scheduler.Go(func() { future.Resolve(k.judgeEvictions(cause, []Eviction{eviction})[0], nil) })
 	return future
 }
 
@@ -114,16 +111,9 @@ func (k *Keeper) clearDamageReport(rangeID keyspace.RangeID) {
 
 // getUnrebuiltObject returns the value of nodeapi.NodeLoad.UnrebuiltObject.
 func (k *Keeper) getUnrebuiltObject() string {
-	if report := k.damageReport.Load(); report != nil && k.Scheduler.Now().Sub(report.time).Abs() < damageReportLifetime {
+	report := k.damageReport.Load()
+	if report != nil && k.Scheduler.Now().Sub(report.time).Abs() < damageReportLifetime {
 		return report.objectName
 	}
 	return ""
-}
-
-// JudgeEvictions returns the verdict on each eviction.
-func (k *Keeper) JudgeEvictions(cause nodeapi.EvictionCause, evictions []nodeapi.Eviction) []nodeapi.EvictionVerdict {
-	if k.guard == nil {
-		return make([]nodeapi.EvictionVerdict, len(evictions))
-	}
-	return k.guard(cause, evictions)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
@@ -36,6 +37,8 @@ const (
 type Host interface {
 	// FindReplica returns the local replica of a range.
 	FindReplica(rangeID keyspace.RangeID) (Replica, bool)
+	// ListOverlapping returns the replicas that have keys of span.
+	ListOverlapping(span keyspace.Span) []Replica
 	// SelectReplicas returns the replicas with data whose status isSelected accepts. isSelected must not block.
 	SelectReplicas(isSelected func(ReplicaStatus) bool) []Replica
 	// CommitRecords changes checkpoint records durably and atomically.
@@ -88,7 +91,9 @@ type ReplicaStatus struct {
 
 // Options is what a Keeper needs from its node.
 type Options struct {
-	NodeID              keyspace.NodeID
+	NodeID keyspace.NodeID
+	// ActiveVersion says which records the node may store.
+	ActiveVersion       *version.Active
 	MaintenanceInterval time.Duration
 
 	Host      Host
@@ -104,9 +109,10 @@ type Options struct {
 // Keeper holds the last copies of one node. Its methods are thread-safe once Open has returned.
 type Keeper struct {
 	Options
-	engine *engine.Store
-	guard  nodeapi.EvictionGuard
+	engine  *engine.Store
+	inspect Inspector
 
+	damage       damageRegistry
 	removed      removedCopies
 	detached     detachedCopies
 	verification hotVerification
@@ -118,6 +124,7 @@ type Keeper struct {
 func New(options Options) *Keeper {
 	k := &Keeper{
 		Options:  options,
+		damage:   damageRegistry{commitMutex: sched.NewMutex(options.Scheduler), byTable: map[tableID]damageRecord{}},
 		removed:  removedCopies{signal: options.Scheduler.NewSignal(), byKey: map[string]*RemovedCopy{}},
 		detached: detachedCopies{mutex: sched.NewMutex(options.Scheduler), byKey: map[string]*detachedCopy{}},
 		exports: pendingExports{
@@ -134,6 +141,9 @@ type OpenStore func(hotLists [][]engine.Reference) (*engine.Store, []*engine.Ver
 
 // Open loads the copies from the checkpoint records, and calls openStore with their tables.
 func (k *Keeper) Open(records map[string][]byte, openStore OpenStore) error {
+	if err := k.damage.loadRecords(records); err != nil {
+		return err
+	}
 	detachedCopies, err := k.detached.loadRecords(records)
 	if err != nil {
 		return err
@@ -159,19 +169,22 @@ func (k *Keeper) Open(records map[string][]byte, openStore OpenStore) error {
 	}
 	for index, removed := range removedCopies {
 		removed.version = versions[len(detachedCopies)+index]
+		removed.hasDamage = k.hasKnownDamage(&removed.record)
 	}
 	return nil
 }
 
-// SetEvictionGuard must be called before Start. Without a guard, every uploaded table may be dropped.
-func (k *Keeper) SetEvictionGuard(guard nodeapi.EvictionGuard) { k.guard = guard }
+// SetInspector must be called before Start. Without an inspector, every uploaded table may be dropped.
+func (k *Keeper) SetInspector(inspect Inspector) { k.inspect = inspect }
 
 // Start registers the methods of the package, and starts its tasks.
 func (k *Keeper) Start(methods *nodeapi.Registry) {
 	nodeapi.RegisterNodeMethod(methods, getHeldGenerationsMethod, k.getHeldGenerations)
 	nodeapi.RegisterNodeMethod(methods, mustDelayRemovalMethod, k.mustDelayRemoval)
 	nodeapi.RegisterNodeMethod(methods, nodeapi.HasUncheckedCopies, k.hasUncheckedCopies)
+	nodeapi.RegisterNodeMethod(methods, reportRebuildMethod, k.serveRebuildReport)
 	k.resumeDetachedRemovals()
+	k.startDamagePruner()
 	k.Scheduler.Go(k.runRemovedCopyChecker)
 }
 
@@ -187,16 +200,18 @@ func (k *Keeper) AddToLoad(load *nodeapi.NodeLoad) {
 
 // CheckServed fails unless a leader with a majority answers for each key of span.
 func (k *Keeper) CheckServed(span keyspace.Span) error {
-	_, err := k.listRoutes(span)
+	_, err := listRoutes(k.Router, span)
 	return err
 }
 
-func (k *Keeper) listRoutes(span keyspace.Span) (routes []kv.Route, err error) {
+func listRoutes(r *router.Router, span keyspace.Span) (routes []kv.Route, err error) {
 	options := rangewalk.Options{Span: span, Concurrency: rangeQueryConcurrency, CallTimeout: callTimeout}
-	err = rangewalk.CallAll(k.Router, nodeapi.DescribeRange, kv.Empty{}, options, func(route kv.Route) {
+	err = rangewalk.CallAll(r, nodeapi.DescribeRange, kv.Empty{}, options, func(route kv.Route) {
 		routes = append(routes, route)
 	})
 	return routes, err
 }
 
 func (k *Keeper) getDeadline(timeout time.Duration) time.Time { return k.Scheduler.Now().Add(timeout) }
+
+func (k *Keeper) isBucketHealthy() bool { return k.IsBucketHealthy != nil && k.IsBucketHealthy() }

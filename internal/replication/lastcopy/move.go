@@ -8,7 +8,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/replication/hotlist"
-	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/replicarecord"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
@@ -40,12 +39,14 @@ func (k *Keeper) CheckOmission(state *rangestate.State, offered *replicarecord.H
 	if offered.DiffersFromBucket {
 		return nil
 	}
-	cause := nodeapi.EvictionByRequest
-	if k.IsBucketHealthy != nil && k.IsBucketHealthy() {
-		cause = nodeapi.EvictionByAge
+	cause := CauseRequest
+	if k.isBucketHealthy() {
+		cause = CauseAge
 	}
-	eviction := nodeapi.Eviction{State: state, Before: offered.EvictedGenerations, After: evictedAfter}
-	if k.JudgeEvictions(cause, []nodeapi.Eviction{eviction})[0] == nodeapi.EvictionAllowed {
+	eviction := Eviction{
+		Span: state.Descriptor.Span, Cold: state.Manifest, Before: offered.EvictedGenerations, After: evictedAfter,
+	}
+	if k.judgeEvictions(cause, []Eviction{eviction})[0].Verdict == VerdictAllowed {
 		return nil
 	}
 	return fmt.Errorf("node %d has no room for the uploaded tables of range %d, "+
@@ -83,11 +84,13 @@ func (k *Keeper) mustDelayRemoval(request removalCheck) (bool, error) {
 		span: state.Descriptor.Span, tables: listUploadedTables(status.Hot.Version, state),
 		evicted: status.Hot.EvictedGenerations, floors: state.GenerationFloors,
 	}
-	liveIDs := slices.DeleteFunc(request.RemainingIDs, func(nodeID keyspace.NodeID) bool { return !k.Host.IsNodeAlive(nodeID) })
-	lastCopies := copies.selectLastCopies(slices.Concat(state.Manifest.Runs...), k.queryHeldGenerations(request.RangeID, liveIDs))
-	// This waits out an outage too, in which these are the only readable copies. The guard keeps the results of its reads for the next call.
-	result, err := k.startCopyCheck(nodeapi.EvictionByAge, copies, lastCopies).Wait(k.getDeadline(callTimeout))
-	mustDelay := err != nil || result.verdict != nodeapi.EvictionAllowed
+	liveIDs := slices.DeleteFunc(request.RemainingIDs, func(id keyspace.NodeID) bool { return !k.Host.IsNodeAlive(id) })
+	remaining := k.queryHeldGenerations(request.RangeID, liveIDs)
+	lastCopies := copies.selectLastCopies(slices.Concat(state.Manifest.Runs...), remaining)
+	// This waits out an outage too, in which these are the only readable copies.
+	// The inspector keeps the results of its reads for the next call.
+	result, err := k.startCopyCheck(CauseAge, copies, lastCopies).Wait(k.getDeadline(callTimeout))
+	mustDelay := err != nil || result.Verdict != VerdictAllowed
 	if len(result.damaged) > 0 {
 		k.reportDamage(request.RangeID, &result.damaged[0])
 	} else if !mustDelay {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/codec"
+	"github.com/curlew-grid/tierkv/internal/base/invariant"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
@@ -24,8 +25,9 @@ import (
 	"github.com/curlew-grid/tierkv/internal/storage/manifest"
 )
 
-// A removed copy is the uploaded hot tables of a replica that is removed, or replaced by a snapshot. They stay
-// until their objects have passed the check of an eviction (I15). Only a rebuild or an export reads them.
+// A removed copy is uploaded hot tables that no replica has any more: those of a replica that is removed or replaced by
+// a snapshot, or those of damaged objects that disk pressure has evicted. They stay until JudgeRelease allows their
+// release (I15). Only a rebuild or an export reads them.
 
 // removedPrefix begins the key of a removedRecord, which ends in the range's ID and a random number.
 const removedPrefix = "removed-"
@@ -47,7 +49,9 @@ type RemovedCopy struct {
 
 	// removedCopies.mutex guards these fields.
 	isBeingChecked, isBlocked bool
-	nextCheckTime             time.Time
+	// hasDamage is set if the last check has found a table damaged, so that no lack of space releases the copy.
+	hasDamage     bool
+	nextCheckTime time.Time
 
 	// Only the running check uses these fields. unresolved omits the references that the range has replaced.
 	unresolved      []manifest.Reference
@@ -64,6 +68,12 @@ type removedCopies struct {
 
 func (r *removedRecord) describeCopies() hotCopies {
 	return hotCopies{span: r.Span, tables: r.Hot.References, evicted: r.Hot.EvictedGenerations}
+}
+
+func (r *removedRecord) hasReference(damaged *manifest.Reference) bool {
+	return slices.ContainsFunc(r.References, func(reference manifest.Reference) bool {
+		return reference.Table == damaged.Table && reference.Span.ContainsSpan(damaged.Span)
+	})
 }
 
 func newRemovedCopy(key string, record removedRecord) *RemovedCopy {
@@ -104,7 +114,7 @@ func (k *Keeper) MeasureEvictableBytes() (byteCount int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, removed := range r.byKey {
-		if !removed.isBlocked {
+		if !removed.isBlocked && !removed.hasDamage {
 			byteCount += removed.byteCount
 		}
 	}
@@ -213,14 +223,16 @@ func (k *Keeper) CaptureRemovedCopy(holder Replica, replacement *Replacement) Re
 	defer view.Release()
 	record := removedRecord{RangeID: view.State.Descriptor.ID, Span: view.State.Descriptor.Span, Hot: replicarecord.Hot{
 		References: listUploadedTables(view.Hot, view.tailState), Deletions: view.Hot.GetDeletions(),
-		EvictedGenerations: view.IncludeUnverified().EvictedGenerations, UnverifiedGenerations: view.UnverifiedGenerations,
+		EvictedGenerations:    view.IncludeUnverified().EvictedGenerations,
+		UnverifiedGenerations: view.UnverifiedGenerations,
 	}}
-	references := view.listReferences()
+	references := append(view.listReferences(), k.listSnapshotDamage(record.Span)...)
 	var remaining []heldGenerations
 	if replacement != nil {
 		isOffered := replacement.State.Manifest.CollectTables()
 		references = slices.DeleteFunc(references, func(reference manifest.Reference) bool {
-			return !isOffered[reference.Table] && replacement.State.Descriptor.Span.ContainsSpan(reference.Span)
+			isReplaced := !isOffered[reference.Table] && replacement.State.Descriptor.Span.ContainsSpan(reference.Span)
+			return isReplaced && !k.isNeededBySnapshot(&reference)
 		})
 		remaining = []heldGenerations{{
 			Evicted: replacement.EvictedGenerations, Uploaded: hotlist.GetUploadedGenerations(replacement.State),
@@ -230,10 +242,23 @@ func (k *Keeper) CaptureRemovedCopy(holder Replica, replacement *Replacement) Re
 	if len(record.References) == 0 || view.hasUploadedMemtable() {
 		return nil
 	}
+	return RemovedCopies{k.createRemovedCopy(record)}
+}
+
+// createRemovedCopy requires that the caller holds the tables of record.
+func (k *Keeper) createRemovedCopy(record removedRecord) *RemovedCopy {
 	key := fmt.Sprintf("%s%d-%016x", removedPrefix, record.RangeID, k.Scheduler.Random().Uint64())
 	removed := newRemovedCopy(key, record)
 	removed.version = k.engine.NewVersion(record.Hot.References)
-	return RemovedCopies{removed}
+	removed.hasDamage = k.hasKnownDamage(&record)
+	return removed
+}
+
+func (k *Keeper) hasKnownDamage(record *removedRecord) bool {
+	return slices.ContainsFunc(record.References, func(reference manifest.Reference) bool {
+		_, wasDamaged := k.damage.findRecord(&reference)
+		return wasDamaged
+	})
 }
 
 func listUploadedTables(hot *engine.Version, state *rangestate.State) []engine.Reference {
@@ -258,7 +283,11 @@ func (k *Keeper) CommitRemovedCopies(copies RemovedCopies, commit func(records [
 	}
 }
 
-func (k *Keeper) deleteRemovedCopy(removed *RemovedCopy) {
+func (k *Keeper) deleteRemovedCopy(removed *RemovedCopy, decision *Decision) {
+	if decision.Verdict != VerdictAllowed || len(decision.damaged) > 0 {
+		invariant.Fail("I15", "the removed copy %s is deleted with verdict %d and %d damaged references",
+			removed.key, decision.Verdict, len(decision.damaged))
+	}
 	k.Host.CommitRecords(checkpoint.Change{Key: removed.key})
 	k.removed.mutex.Lock()
 	delete(k.removed.byKey, removed.key)
@@ -273,9 +302,7 @@ func (k *Keeper) AcquireRemovedCopy(state *rangestate.State, damaged manifest.Re
 	for _, key := range slices.Sorted(maps.Keys(k.removed.byKey)) {
 		removed := k.removed.byKey[key]
 		// Only a replica whose log has the table's commit is sure to have all of its generations.
-		hasTable := slices.ContainsFunc(removed.record.References, func(reference manifest.Reference) bool {
-			return reference.Table == damaged.Table && reference.Span.ContainsSpan(damaged.Span)
-		})
+		hasTable := removed.record.hasReference(&damaged)
 		evicted := removed.record.Hot.EvictedGenerations.RaiseAll(removed.record.Hot.UnverifiedGenerations)
 		if hasTable && damaged.HasHotCopies(evicted, deletion.Map{}) {
 			hot := removed.version.Acquire().AttachDeletions(removed.record.Hot.Deletions)

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/replication/hotlist"
-	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/replication/lastcopy"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
 	"github.com/curlew-grid/tierkv/internal/storage/engine"
 )
@@ -32,8 +32,8 @@ func (s *hostedReplica) runCorruptEviction() {
 		}
 		window, hasCorruptTable, isEvictable := s.findCorruptTables()
 		if hasCorruptTable && isEvictable {
-			// The guard keeps the tables if one of their objects is missing.
-			m.evictTables(retentionWindows{window, window}, nodeapi.EvictionByRequest, func(other *hostedReplica) bool { return other == s })
+			// The tables stay if one of their objects is missing.
+			m.evictTables(retentionWindows{window, window}, lastcopy.CauseRequest, func(other *hostedReplica) bool { return other == s })
 			_, hasCorruptTable, _ = s.findCorruptTables()
 		}
 		if !hasCorruptTable {

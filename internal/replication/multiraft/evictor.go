@@ -11,6 +11,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/platform/admission"
 	"github.com/curlew-grid/tierkv/internal/replication/hotlist"
+	"github.com/curlew-grid/tierkv/internal/replication/lastcopy"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/replicarecord"
@@ -72,17 +73,17 @@ func (m *Manager) runEvictor() {
 		usage, hasExpired := m.measureTierUsage(window)
 		diskUsage, hasBlock := m.disk.MeasureUsage(), false
 		if byteCount := diskUsage.GetEvictionTarget(); byteCount > 0 && usage.evictableSince != math.MaxInt64 {
-			cause := nodeapi.EvictionByDiskPressure
+			cause := lastcopy.CauseDiskPressure
 			if diskUsage.IsEvictionUrgent() {
-				cause = nodeapi.EvictionUrgent
+				cause = lastcopy.CauseUrgent
 			}
 			result := m.evictExpired(m.narrowWindow(window, now, byteCount), cause)
 			usage.evictableBytes, hasBlock = usage.evictableBytes-result.evictedBytes, result.hasBlock
 		} else if hasExpired && !isEvictingByAge.Swap(true) {
-			// The guard waits for the bucket, which must not delay an eviction for disk space.
+			// The decision waits for the bucket, which must not delay an eviction for disk space.
 			m.Scheduler.Go(func() {
 				defer isEvictingByAge.Store(false)
-				m.evictExpired(retentionWindows{window, window}, nodeapi.EvictionByAge)
+				m.evictExpired(retentionWindows{window, window}, lastcopy.CauseAge)
 			})
 		}
 		m.updateRewriteThreshold(usage.deferredDeletions)
@@ -96,7 +97,7 @@ func (m *Manager) runEvictor() {
 	}
 }
 
-func (m *Manager) evictExpired(windows retentionWindows, cause nodeapi.EvictionCause) evictionResult {
+func (m *Manager) evictExpired(windows retentionWindows, cause lastcopy.Cause) evictionResult {
 	return m.evictTables(windows, cause, func(s *hostedReplica) bool {
 		return s.blockedWindow != nil || s.usage.hasExpired(windows.selectWindow(s))
 	})
@@ -133,79 +134,109 @@ func (m *Manager) narrowWindow(window retentionWindow, now, byteCount int64) ret
 	return retentionWindows{}
 }
 
-var evictionPool bytepool.Sized[nodeapi.Eviction]
+var evictionPool bytepool.Sized[lastcopy.Eviction]
 
 type evictionResult struct {
 	evictedBytes  int64
 	hasReachedAll bool
-	// hasBlock is set if the guard has blocked an eviction by disk pressure.
+	// hasBlock is set if an eviction by disk pressure is blocked.
 	hasBlock bool
 }
 
-// evictTables evicts the tables outside windows in the replicas that have data and that isSelected accepts.
-func (m *Manager) evictTables(windows retentionWindows, cause nodeapi.EvictionCause, isSelected func(s *hostedReplica) bool) evictionResult {
-	var candidates, staleCandidates []flushCandidate
-	var evictions []nodeapi.Eviction
-	type evictionPlan struct {
-		state  *rangestate.State
-		window retentionWindow
-	}
-	plans, isByPressure := map[*hostedReplica]evictionPlan{}, cause >= nodeapi.EvictionByDiskPressure
+// evictionPlan is what a replica's eviction was computed from, and the decision on it.
+type evictionPlan struct {
+	candidate flushCandidate
+	state     *rangestate.State
+	window    retentionWindow
+	// needsCheckpoint is set if no checkpoint records one of the uploads yet. Only the durable state counts (I2).
+	needsCheckpoint bool
+	decision        *lastcopy.Decision
+}
+
+// planEvictions returns a plan and an eviction for each selected replica with uploaded tables outside windows.
+func (m *Manager) planEvictions(
+	windows retentionWindows, cause lastcopy.Cause, isSelected func(s *hostedReplica) bool,
+) (plans []evictionPlan, evictions []lastcopy.Eviction) {
 	m.visitSelectedReplicas(isSelected, func(s *hostedReplica) {
-		if s.replica.GetState() == nil {
+		state, hot := s.replica.GetState(), s.replica.GetHot()
+		if state == nil {
 			return
 		}
-		references, window := s.replica.GetHot().Version.GetReferences(), windows.selectWindow(s)
-		if isByPressure && s.blockedWindow != nil {
+		references, window := hot.Version.GetReferences(), windows.selectWindow(s)
+		if cause.IsDiskPressure() && s.blockedWindow != nil {
 			// narrowWindow has left the replica out.
 			window, s.blockedWindow = *s.blockedWindow, nil
 		}
-		if count := countExpired(references, s.replica.GetState(), window); count > 0 {
-			record := replicarecord.NewHot(s.replica.GetHot().Version, s.replica.GetHot().EvictedGenerations)
-			eviction := nodeapi.Eviction{
-				State: s.replica.GetState(), Leader: s.route.Leader, Before: record.EvictedGenerations, References: references[len(references)-count:],
-				AwaitsComparison: s.replica.GetHot().AwaitsComparison(),
-			}
-			plans[s] = evictionPlan{eviction.State, window}
-			record.DropOldest(count)
-			eviction.After = record.EvictedGenerations
-			candidates, evictions = append(candidates, newFlushCandidate(s)), evictionPool.Append(evictions, eviction)
-			// Only the durable state counts (I2), so an upload that no checkpoint records yet needs one first.
-			if countExpired(references, s.durableState, window) < count {
-				staleCandidates = append(staleCandidates, newFlushCandidate(s))
-			}
+		count := countExpired(references, state, window)
+		if count == 0 {
+			return
 		}
+		record := replicarecord.NewHot(hot.Version, hot.EvictedGenerations)
+		record.DropOldest(count)
+		evictions = evictionPool.Append(evictions, lastcopy.Eviction{
+			Span: state.Descriptor.Span, Cold: state.Manifest, Leader: s.route.Leader,
+			Before: hot.EvictedGenerations, After: record.EvictedGenerations,
+			References: references[len(references)-count:], AwaitsComparison: hot.AwaitsComparison(),
+		})
+		plans = append(plans, evictionPlan{
+			candidate: newFlushCandidate(s), state: state, window: window,
+			needsCheckpoint: countExpired(references, s.durableState, window) < count,
+		})
 	})
-	var evictedBytes int64
-	hasReachedAll, hasBlock := true, false
-	for index, verdict := range m.lastCopies.JudgeEvictions(cause, evictions) {
-		if s := candidates[index].hostedReplica; isByPressure && verdict == nodeapi.EvictionBlocked {
-			hasBlock = true
-			s.worker.runLocked(func() { s.blockedWindow = new(plans[s].window) })
+	return plans, evictions
+}
+
+// evictTables evicts the tables outside windows in the replicas that have data and that isSelected accepts.
+func (m *Manager) evictTables(
+	windows retentionWindows, cause lastcopy.Cause, isSelected func(s *hostedReplica) bool,
+) evictionResult {
+	plans, evictions := m.planEvictions(windows, cause, isSelected)
+	decisions := m.lastCopies.JudgeEvictions(cause, evictions)
+	evictionPool.ClearAndRecycle(evictions)
+	result := evictionResult{hasReachedAll: true}
+	var candidates, staleCandidates []flushCandidate
+	allowedPlans := map[*hostedReplica]*evictionPlan{}
+	for index := range plans {
+		plan, s := &plans[index], plans[index].candidate.hostedReplica
+		plan.decision = &decisions[index]
+		if plan.decision.Verdict == lastcopy.VerdictNeedsCopy {
+			m.lastCopies.KeepEvictedTables(s, plan.decision)
 		}
-		if verdict != nodeapi.EvictionAllowed {
-			candidates[index].hostedReplica, hasReachedAll = nil, false
+		if plan.decision.Verdict == lastcopy.VerdictBlocked && cause.IsDiskPressure() {
+			result.hasBlock = true
+			s.worker.runLocked(func() { s.blockedWindow = new(plan.window) })
+		}
+		if plan.decision.AllowsEviction() {
+			candidates, allowedPlans[s] = append(candidates, plan.candidate), plan
+		} else {
+			result.hasReachedAll = false
+		}
+		if plan.needsCheckpoint {
+			staleCandidates = append(staleCandidates, plan.candidate)
 		}
 	}
-	candidates = slices.DeleteFunc(candidates, func(c flushCandidate) bool { return c.hostedReplica == nil })
-	evictionPool.ClearAndRecycle(evictions)
 	for chunk := range slices.Chunk(listCandidateReplicas(m.sortCandidates(staleCandidates)), maxFlushReplicaCount) {
 		locked, busy := tryAcquireCheckpointLocks(chunk)
 		err := m.flushLockedReplicas(locked, m.Admission.NewPacer(admission.Flush))
 		if err != nil {
 			m.requestOverflowFlush(selectUploadedReplicas(locked)...)
 		}
-		hasReachedAll = hasReachedAll && err == nil && len(busy) == 0
+		result.hasReachedAll = result.hasReachedAll && err == nil && len(busy) == 0
 	}
-	busy := m.editHotLists(listCandidateReplicas(m.sortCandidates(candidates)), func(s *hostedReplica, record *replicarecord.Hot) bool {
-		// The guard has not seen the uploads that were committed after the plan.
-		plan := plans[s]
-		count := min(countExpired(record.References, s.durableState, plan.window), countExpired(record.References, plan.state, plan.window))
-		evictedBytes += record.DropOldest(count)
+	dropTables := func(s *hostedReplica, record *replicarecord.Hot) bool {
+		// The decision does not cover the uploads that were committed after the plan.
+		plan := allowedPlans[s]
+		maxCount := min(countExpired(record.References, s.durableState, plan.window),
+			countExpired(record.References, plan.state, plan.window))
+		count, byteCount := plan.decision.DropTables(record, maxCount)
+		result.evictedBytes += byteCount
+		result.hasReachedAll = result.hasReachedAll && count == maxCount
 		return count > 0
-	})
-	m.metrics.evictedBytes.Add(float64(evictedBytes))
-	return evictionResult{evictedBytes, hasReachedAll && len(busy) == 0, hasBlock}
+	}
+	busy := m.editHotLists(listCandidateReplicas(m.sortCandidates(candidates)), dropTables)
+	m.metrics.evictedBytes.Add(float64(result.evictedBytes))
+	result.hasReachedAll = result.hasReachedAll && len(busy) == 0
+	return result
 }
 
 func (m *Manager) evictSpan(request nodeapi.EvictRequest) (kv.Empty, error) {
@@ -234,7 +265,7 @@ func (m *Manager) evictSpan(request nodeapi.EvictRequest) (kv.Empty, error) {
 		return kv.Empty{}, kv.NewError(kv.StatusRetry, "%v", err)
 	}
 	isEvicted := func() bool {
-		return m.evictTables(retentionWindows{}, nodeapi.EvictionByRequest, isSelected).hasReachedAll
+		return m.evictTables(retentionWindows{}, lastcopy.CauseRequest, isSelected).hasReachedAll
 	}
 	if !m.waitUntil(evictTimeout, isEvicted) {
 		return kv.Empty{}, kv.NewError(kv.StatusRetry, "replicas of %s on node %d are busy, or their objects are not confirmed yet; `tierkv verify` names any that is damaged", request.Span, m.NodeID)
@@ -322,9 +353,9 @@ func (m *Manager) measureTierUsage(window retentionWindow) (total tierUsage, has
 
 // measureBlockedBytes returns the uploaded bytes that disk pressure cannot evict until the bucket recovers or an operator acts.
 // They take the space of the backlog, so that writes are refused at its limit (P5) instead of waiting for an eviction.
-// hasBlock is set if the guard has just blocked an eviction by disk pressure.
+// hasBlock is set if an eviction by disk pressure has just been blocked.
 func (m *Manager) measureBlockedBytes(hasBlock bool) (byteCount int64) {
-	// The guard will block all uncompared tables, which the backlog limit must show from the start of an outage.
+	// All uncompared tables will be blocked, which the backlog limit must show from the start of an outage.
 	blocksUncompared := m.lastCopies.CountUnverifiedReplicas() > 0 && m.IsBucketHealthy != nil && !m.IsBucketHealthy()
 	if !hasBlock && !blocksUncompared {
 		return 0

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/curlew-grid/tierkv/internal/base/invariant"
 	"github.com/curlew-grid/tierkv/internal/replication/hotlist"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
 	"github.com/curlew-grid/tierkv/internal/replication/replicarecord"
@@ -28,6 +29,9 @@ func (m *Manager) editHotLists(hostedReplicas []*hostedReplica, edit func(s *hos
 			before := record.GetList()
 			if edit(s, &record) {
 				hotlist.RequireValidEdit(before, record.GetList(), s.durableState)
+				if record.UnjudgedDropCount != 0 {
+					invariant.Fail("I15", "range %d drops %d tables without a decision", s.rangeID, record.UnjudgedDropCount)
+				}
 				// Creating and releasing a Version costs cache misses for each table, so both happen outside the worker's mutex.
 				records[index], previous[index] = &record, hot.Version.Acquire()
 			}

@@ -41,6 +41,13 @@ func (h lastCopyHost) FindReplica(rangeID keyspace.RangeID) (lastcopy.Replica, b
 	return s, s != nil
 }
 
+func (h lastCopyHost) ListOverlapping(span keyspace.Span) (overlapping []lastcopy.Replica) {
+	for _, s := range h.spans.listOverlapping(span, nil) {
+		overlapping = append(overlapping, s)
+	}
+	return overlapping
+}
+
 func (h lastCopyHost) SelectReplicas(isSelected func(lastcopy.ReplicaStatus) bool) (selected []lastcopy.Replica) {
 	h.visitReplicas(func(s *hostedReplica) {
 		if s.replica.GetState() != nil && isSelected(s.describeCopies()) {

@@ -172,7 +172,8 @@ func newManager(options Options) *Manager {
 	m.disk = diskbudget.New(m.measureFiles, 5*tuning.MaintenanceInterval/2)
 	m.backfills.cold, m.coldMembers.lists = map[*hostedReplica]int{}, map[keyspace.NodeID]coldList{}
 	m.lastCopies = lastcopy.New(lastcopy.Options{
-		NodeID: m.NodeID, MaintenanceInterval: tuning.MaintenanceInterval, Host: lastCopyHost{m}, Scheduler: scheduler,
+		NodeID: m.NodeID, ActiveVersion: m.ActiveVersion, MaintenanceInterval: tuning.MaintenanceInterval,
+		Host: lastCopyHost{m}, Scheduler: scheduler,
 		FS: m.FS, Disk: m.disk, Router: m.Router, Logger: m.Logger, IsBucketHealthy: m.IsBucketHealthy,
 	})
 	m.metrics = newMetrics(options.Metrics)

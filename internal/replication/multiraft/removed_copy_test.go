@@ -325,6 +325,8 @@ func TestRemovedCopyOfKnownDamageOutlastsFullDiskInOutage(t *testing.T) {
 		if c.Sleep(2 * time.Minute); !c.hasUncheckedCopies(holder) {
 			t.Fatal("the node has deleted its copy, expected it to keep the last copies of a damaged object")
 		}
+		// The disk is over its capacity even without the ballast, and the deletion's record may need a new block.
+		holder.Disk.SetFaults(vfs.Faults{Capacity: holder.Disk.GetAllocatedBytes() + 64<<10})
 		c.Bucket.SetObject(name, content)
 		c.Bucket.SetFaults(objstore.Faults{})
 		c.WaitUntil("the copy is deleted", func() bool { return !c.hasUncheckedCopies(holder) })

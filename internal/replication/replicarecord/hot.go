@@ -28,6 +28,9 @@ type Hot struct {
 	DiffersFromBucket bool `cbor:"33,keyasint,omitempty"`
 	// BackfillStart, if set, keeps PruneDeletions from dropping what a backfill in progress needs.
 	BackfillStart *replica.BackfillStart `cbor:"-"`
+	// UnjudgedDropCount counts the tables that DropOldest has removed without a lastcopy.Decision. It must be zero when
+	// the record replaces the list from which it was made (I15).
+	UnjudgedDropCount int `cbor:"-"`
 }
 
 // NewHot returns the record of version.
@@ -79,6 +82,7 @@ func (r *Hot) DropOldest(count int) (byteCount int64) {
 		byteCount += reference.Bytes
 	}
 	r.References = r.References[:keptCount]
+	r.UnjudgedDropCount += count
 	return byteCount
 }
 

@@ -250,6 +250,8 @@ func (c *collector) commitAdvance(
 // findings is the result of a walk and a listing.
 type findings struct {
 	report Report
+	// lostObjects is system.BucketFindings.LostObjects.
+	lostObjects []manifest.ObjectID
 	// gaps holds the keys whose ranges did not answer.
 	gaps []keyspace.Span
 	// lastCopies lists the points that the state does not keep, but that hold a gap for which the cycle's point has no

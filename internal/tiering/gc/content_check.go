@@ -7,6 +7,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/replication/lastcopy"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/storage/manifest"
 	"github.com/curlew-grid/tierkv/internal/tiering"
@@ -18,16 +19,6 @@ const (
 	maxContentCheckCount = 1024
 	// intactLifetime lets an eviction that was held, or no longer needed, use the result later.
 	intactLifetime = 10 * time.Minute
-)
-
-type contentState uint8
-
-const (
-	// contentUnknown follows a failure of the bucket.
-	contentUnknown contentState = iota
-	contentPending
-	contentIntact
-	contentCorrupt
 )
 
 // contentChecker reads the tables whose hot copies the node is about to evict, and has the corrupt ones rebuilt.
@@ -64,32 +55,32 @@ func newContentChecker(services *nodeapi.Services) *contentChecker {
 
 // checkObjects is checkContents with the shared checks of whole objects. It reads only the tables for which those fail or
 // find damage.
-func (c *contentChecker) checkObjects(objects []requiredObject, deadline time.Time) func(*manifest.Reference) contentState {
+func (c *contentChecker) checkObjects(objects []requiredObject, deadline time.Time) func(*manifest.Reference) lastcopy.TableState {
 	checks := make([]*objectCheck, len(objects))
 	for index, object := range objects {
 		checks[index] = c.objects.findCheck(object.rebuildable[0].Table, object.leader)
 	}
 	type objectResult struct {
-		state          contentState
+		state          lastcopy.TableState
 		damagedOffsets []int64
 	}
 	results := make(map[manifest.ObjectID]objectResult, len(objects))
 	var unproven []requiredObject
 	for index, object := range objects {
-		result := objectResult{state: contentUnknown}
+		result := objectResult{state: lastcopy.TableReadFailed}
 		if check := checks[index]; check != nil {
 			if c.Scheduler.Now().Sub(check.startTime) < presenceTimeout {
 				_, _ = check.damagedOffsets.Wait(deadline)
 			}
 			if !check.damagedOffsets.IsResolved() {
 				if !c.objects.isReaderSuspected(check) {
-					result.state = contentPending
+					result.state = lastcopy.TableBeingRead
 				}
 			} else if offsets, err := check.damagedOffsets.Wait(time.Time{}); err == nil {
-				result = objectResult{contentIntact, offsets}
+				result = objectResult{lastcopy.TableIntact, offsets}
 			}
 		}
-		if results[object.table.Object] = result; result.state == contentUnknown {
+		if results[object.table.Object] = result; result.state == lastcopy.TableReadFailed {
 			unproven = append(unproven, object)
 		} else if len(result.damagedOffsets) > 0 {
 			object.rebuildable = slices.DeleteFunc(slices.Clone(object.rebuildable), func(r *manifest.Reference) bool { return !containsOffset(result.damagedOffsets, r) })
@@ -98,17 +89,17 @@ func (c *contentChecker) checkObjects(objects []requiredObject, deadline time.Ti
 	}
 	// The shared checks may have taken all the time until deadline.
 	getContent := c.checkContents(unproven, c.Scheduler.Now().Add(presenceTimeout))
-	return func(reference *manifest.Reference) contentState {
+	return func(reference *manifest.Reference) lastcopy.TableState {
 		switch result := results[reference.Table.Object]; {
-		case result.state == contentUnknown:
+		case result.state == lastcopy.TableReadFailed:
 			return getContent(reference)
 		case !containsOffset(result.damagedOffsets, reference):
 			return result.state
-		case getContent(reference) == contentIntact:
+		case getContent(reference) == lastcopy.TableIntact:
 			// The damage is outside the reference's span.
-			return contentIntact
+			return lastcopy.TableIntact
 		}
-		return contentCorrupt
+		return lastcopy.TableDamaged
 	}
 }
 
@@ -119,7 +110,7 @@ func containsOffset(offsets []int64, reference *manifest.Reference) bool {
 
 // checkContents starts the checks that objects lack, and waits until deadline for those that are younger than presenceTimeout.
 // With a zero deadline it waits for all. The result looks up one of their references.
-func (c *contentChecker) checkContents(objects []requiredObject, deadline time.Time) func(*manifest.Reference) contentState {
+func (c *contentChecker) checkContents(objects []requiredObject, deadline time.Time) func(*manifest.Reference) lastcopy.TableState {
 	checks := map[referenceKey]*contentCheck{}
 	for _, object := range objects {
 		c.startCheck(object.rebuildable, checks)
@@ -132,18 +123,32 @@ func (c *contentChecker) checkContents(objects []requiredObject, deadline time.T
 			}
 		}
 	}
-	return func(reference *manifest.Reference) contentState {
+	return func(reference *manifest.Reference) lastcopy.TableState {
 		key := getReferenceKey(reference)
 		if checks[key] == nil || !checks[key].damaged.IsResolved() {
-			return contentPending
+			return lastcopy.TableBeingRead
 		}
 		switch isDamaged, err := checks[key].damaged.Wait(time.Time{}); {
 		case err != nil:
-			return contentUnknown
+			return lastcopy.TableReadFailed
 		case isDamaged[key]:
-			return contentCorrupt
+			return lastcopy.TableDamaged
 		}
-		return contentIntact
+		return lastcopy.TableIntact
+	}
+}
+
+// forgetIntactResult makes the next check read reference again, if it has passed a check that began before damageTime.
+func (c *contentChecker) forgetIntactResult(reference *manifest.Reference, damageTime time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	key := getReferenceKey(reference)
+	check := c.checks[key]
+	if check == nil || !check.startTime.Before(damageTime) || !check.damaged.IsResolved() {
+		return
+	}
+	if isDamaged, err := check.damaged.Wait(time.Time{}); err == nil && !isDamaged[key] {
+		delete(c.checks, key)
 	}
 }
 

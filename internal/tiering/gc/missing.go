@@ -3,12 +3,14 @@ package gc
 import (
 	"errors"
 	"maps"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
@@ -107,9 +109,11 @@ func (c *collector) repairMissingObjects(state *system.State, found *findings, l
 		c.Logger.Warn("rebuilt objects that were missing from the bucket", "object_count", len(isRepaired))
 	}
 	if len(isLost) > 0 {
-		first := c.GetObjectName(slices.MinFunc(slices.Collect(maps.Keys(isLost)), manifest.ObjectID.Compare))
+		lost := slices.SortedFunc(maps.Keys(isLost), manifest.ObjectID.Compare)
+		first := c.GetObjectName(lost[0])
 		c.Logger.Error("referenced objects are missing from the bucket", "object_count", len(isLost), "first", first)
 		found.report.FirstLostObject = first
+		found.lostObjects = lost[:min(len(lost), system.MaxListedObjectCount)]
 	}
 	return err
 }
@@ -127,15 +131,20 @@ func (c *collector) detectVersioning(newest manifest.ObjectID) bool {
 }
 
 // publishFindings stores in the system state what status and the alerts must show until the next cycle.
-func (c *collector) publishFindings(report Report) error {
+func (c *collector) publishFindings(found *findings) error {
+	report := &found.report
 	current, previous := system.BucketFindings{
 		LostObjectCount: report.LostObjects, FirstLostObject: report.FirstLostObject, IsVersioned: report.IsVersioned,
 	}, c.getSystemState().BucketFindings
+	if c.ActiveVersion.Supports(version.Cluster6) {
+		current.LostObjects = found.lostObjects
+	}
 	// The ranges that did not answer may still reference the lost objects of the previous cycle.
 	if report.UnavailableSpans > 0 && previous.LostObjectCount > current.LostObjectCount {
 		current.LostObjectCount, current.FirstLostObject = previous.LostObjectCount, previous.FirstLostObject
+		current.LostObjects = previous.LostObjects
 	}
-	if current == previous {
+	if reflect.DeepEqual(current, previous) {
 		return nil
 	}
 	command := &rangestate.Command{System: &system.Command{SetBucketFindings: &current}}
