@@ -43,8 +43,23 @@ func newNodeAdminCommands() []*cobra.Command {
 		newNodeConfirmCommand(),
 		newNodeStateCommand("drain", "Move all leadership away from nodes, as before maintenance", noTimeout, admin.DrainNodes),
 		newNodeStateCommand("undrain", "Cancel a drain or an unfinished decommission", shortTimeout, undrain),
-		newNodeStateCommand("decommission", "Move all replicas away from nodes and remove them from the cluster", noTimeout, admin.DecommissionNodes),
+		newNodeDecommissionCommand(),
 	}
+}
+
+func newNodeDecommissionCommand() *cobra.Command {
+	var acceptsDataLoss bool
+	decommission := func(r *router.Router, ids []keyspace.NodeID, onProgress admin.ProgressFunc, deadline time.Time) error {
+		if acceptsDataLoss {
+			return admin.DecommissionWithDataLoss(r, ids, onProgress, deadline)
+		}
+		return admin.DecommissionNodes(r, ids, onProgress, deadline)
+	}
+	const summary = "Move all replicas away from nodes and remove them from the cluster"
+	command := newNodeStateCommand("decommission", summary, noTimeout, decommission)
+	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false,
+		"finish for a node that is down while objects are lost, although its disk may hold their last copies")
+	return command
 }
 
 func newNodeListCommand() *cobra.Command {

@@ -12,6 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/replication/lastcopy"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/routing/rangewalk"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 	"github.com/curlew-grid/tierkv/internal/storage/manifest"
@@ -160,7 +161,7 @@ func requestRebuild(services *nodeapi.Services, state *rangestate.State, request
 	}
 	if request.removedNodeID != 0 {
 		request.LeaderState = state
-		edit, err := router.CallNode(services.Router, rebuildReference, request.removedNodeID, request, getDeadline())
+		edit, err := requestRemovedRebuild(services, request, getDeadline())
 		if err != nil {
 			// A wrapped status would make the caller retry.
 			return nil, fmt.Errorf("the removed replica on node %d: %s", request.removedNodeID, err.Error())
@@ -181,4 +182,15 @@ func requestRebuild(services *nodeapi.Services, state *rangestate.State, request
 	}
 	request.UnverifiedHash = hashes[0]
 	return router.CallNode(services.Router, rebuildReference, unverifiedNode, request, getDeadline())
+}
+
+// requestRemovedRebuild also reaches a decommissioned node, whose address routers have forgotten.
+func requestRemovedRebuild(
+	services *nodeapi.Services, request rebuildRequest, deadline time.Time,
+) (*rangestate.CommitCompaction, error) {
+	node, _ := services.Host.GetSystemState().FindNode(request.removedNodeID)
+	if node.State == system.NodeDecommissioned {
+		return router.CallAddress(services.Router, rebuildReference, node.Address, request, deadline)
+	}
+	return router.CallNode(services.Router, rebuildReference, request.removedNodeID, request, deadline)
 }

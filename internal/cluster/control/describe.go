@@ -140,6 +140,8 @@ func (c *coordinator) describePlacement(nodeIDs []keyspace.NodeID) (PlacementSta
 		return PlacementStatus{}, errUninformed
 	}
 	status := PlacementStatus{IsComplete: cluster.IsComplete(), Nodes: placement.ComputeProgress(cluster, nodeIDs), RangeCount: len(cluster.Ranges)}
+	state := c.Host.GetSystemState()
+	status.LastCopyHolders, status.SystemVersion = listLastCopyHolders(state, cluster, nodeIDs), state.Version
 	c.mutex.Lock()
 	status.RunningCount = c.runningCount
 	c.mutex.Unlock()

@@ -33,6 +33,10 @@ var (
 	SetNodeState = kv.NewCommand[fencing.Request[system.SetNodeState], *system.State](
 		"control.set_node_state", kv.ForClusterAdmin, fencing.AuditChange(kv.FormatFields[system.SetNodeState]),
 		kv.FenceByTicket, kv.MetadataMemory)
+	// AbandonCopies finishes the decommission of a silent node that waits only because objects are lost.
+	AbandonCopies = kv.NewCommand[system.RemoveNode, kv.Empty](
+		"control.abandon_copies", kv.ForClusterAdmin, kv.AuditArguments(kv.FormatFields[system.RemoveNode]),
+		kv.FenceByField("Version"), kv.MetadataMemory)
 	// ChangeUser edits a user and returns the new state.
 	ChangeUser = kv.NewCommand[fencing.Request[access.Change], *system.State](
 		"control.change_user", kv.ForClusterAdmin, fencing.AuditChange(access.Change.Describe), kv.FenceByTicket,
@@ -117,6 +121,10 @@ type PlacementStatus struct {
 	RunningCount int                  `cbor:"3,keyasint"`
 	Nodes        []placement.Progress `cbor:"4,keyasint"`
 	RangeCount   int                  `cbor:"5,keyasint"`
+	// LastCopyHolders are those of Nodes whose decommission waits for their return or for AbandonCopies, which takes
+	// SystemVersion.
+	LastCopyHolders []keyspace.NodeID `cbor:"6,keyasint,omitempty"`
+	SystemVersion   system.Version    `cbor:"7,keyasint,omitempty"`
 }
 
 // DescribeNodeRequest is the request of DescribeNode.

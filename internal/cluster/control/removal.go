@@ -35,14 +35,19 @@ func (c *coordinator) startRemoval(cluster *placement.Cluster) {
 	})
 }
 
-// removeEvacuatedNodes removes those of nodeIDs that no range uses. Reports lag, so it reads every descriptor linearizably.
-// A move promotes a learner only if the system range then still lets its node keep replicas, so a node that is
-// leaving before these reads, and is absent from them, cannot become a voter afterwards.
 func (c *coordinator) removeEvacuatedNodes(nodeIDs []keyspace.NodeID) error {
 	state := c.Host.GetSystemState()
-	if nodeIDs = slices.DeleteFunc(nodeIDs, func(id keyspace.NodeID) bool { return c.hasUncheckedCopies(state, id) }); len(nodeIDs) == 0 {
+	nodeIDs = slices.DeleteFunc(nodeIDs, func(id keyspace.NodeID) bool { return c.mayHoldLastCopies(state, id) })
+	if len(nodeIDs) == 0 {
 		return nil
 	}
+	return c.removeUnusedNodes(state, nodeIDs)
+}
+
+// removeUnusedNodes removes those of nodeIDs that no range uses. Reports lag, so it reads every descriptor linearizably.
+// A move promotes a learner only if the system range then still lets its node keep replicas, so a node that is
+// leaving in state, and is absent from these reads, cannot become a voter afterwards.
+func (c *coordinator) removeUnusedNodes(state *system.State, nodeIDs []keyspace.NodeID) error {
 	routes, err := c.readAllRoutes()
 	c.Directory.UpdateAll(routes)
 	if err != nil {
@@ -66,12 +71,43 @@ func (c *coordinator) removeEvacuatedNodes(nodeIDs []keyspace.NodeID) error {
 	return nil
 }
 
-// hasUncheckedCopies delays a decommission, after which the operator may erase the disk (I15). A silent node delays none.
-func (c *coordinator) hasUncheckedCopies(state *system.State, id keyspace.NodeID) (hasCopies bool) {
-	if node, _ := state.FindNode(id); node.State == system.NodeDecommissioning {
-		hasCopies, _ = router.CallNode(c.Router, nodeapi.HasUncheckedCopies, id, kv.Empty{}, c.Scheduler.Now().Add(copyQueryTimeout))
+// mayHoldLastCopies delays a decommission, after which the operator may erase the disk (I15).
+// A silent node delays it only while objects are known to be lost, and otherwise makes its checks if it returns.
+func (c *coordinator) mayHoldLastCopies(state *system.State, id keyspace.NodeID) bool {
+	if node, _ := state.FindNode(id); node.State != system.NodeDecommissioning {
+		return false
+	}
+	deadline := c.Scheduler.Now().Add(copyQueryTimeout)
+	hasCopies, err := router.CallNode(c.Router, nodeapi.HasUncheckedCopies, id, kv.Empty{}, deadline)
+	if err != nil {
+		return state.BucketFindings.LostObjectCount > 0
 	}
 	return hasCopies
+}
+
+// listLastCopyHolders returns the value of PlacementStatus.LastCopyHolders.
+func listLastCopyHolders(state *system.State, cluster *placement.Cluster, nodeIDs []keyspace.NodeID) []keyspace.NodeID {
+	if state.BucketFindings.LostObjectCount == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(placement.ListEvacuatedNodes(cluster), func(id keyspace.NodeID) bool {
+		return !slices.Contains(nodeIDs, id) || !slices.ContainsFunc(cluster.Nodes, func(node placement.Node) bool {
+			return node.ID == id && node.State == system.NodeDecommissioning && !node.IsLive
+		})
+	})
+}
+
+func (c *coordinator) abandonCopies(request system.RemoveNode) (kv.Empty, error) {
+	state := c.Host.GetSystemState()
+	if request.Version != state.Version {
+		return kv.Empty{}, kv.NewError(kv.StatusFailed, "the request is for version %d of the system state, which is now %d",
+			request.Version, state.Version)
+	}
+	if node, _ := state.FindNode(request.ID); node.State != system.NodeDecommissioning {
+		return kv.Empty{}, kv.NewError(kv.StatusFailed, "node %d is not being decommissioned", request.ID)
+	}
+	c.Logger.Warn("an operator gives up the hot copies of a silent node, although objects are lost", "member", request.ID)
+	return kv.Empty{}, c.removeUnusedNodes(state, []keyspace.NodeID{request.ID})
 }
 
 // readAllRoutes returns routes in key order. After an error, some are missing.

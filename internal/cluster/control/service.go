@@ -122,6 +122,7 @@ func (s *service) registerMethods() {
 	})
 	registerCoordinatorMethod(s, sendReport, (*coordinator).handleReport)
 	registerCoordinatorMethod(s, DescribePlacement, (*coordinator).describePlacement)
+	registerCoordinatorMethod(s, AbandonCopies, (*coordinator).abandonCopies)
 	registerCoordinatorMethod(s, HoldRanges, (*coordinator).holdRanges)
 	registerCoordinatorMethod(s, PauseBalancing, (*coordinator).pauseBalancing)
 	registerCoordinatorMethod(s, PlanStripes, (*coordinator).planStripes)

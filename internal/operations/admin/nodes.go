@@ -23,12 +23,21 @@ type ProgressFunc func([]placement.Progress)
 
 // DrainNodes returns when the nodes lead no range. They keep their replicas. onProgress may be nil.
 func DrainNodes(r *router.Router, nodeIDs []keyspace.NodeID, onProgress ProgressFunc, deadline time.Time) error {
-	return evacuateNodes(r, nodeIDs, system.NodeDraining, onProgress, deadline)
+	return evacuateNodes(r, nodeIDs, evacuation{state: system.NodeDraining}, onProgress, deadline)
 }
 
 // DecommissionNodes returns when the nodes hold no replica and have left the cluster. onProgress may be nil.
+// It fails, and leaves the decommission unfinished, for a node that is down while objects are lost.
 func DecommissionNodes(r *router.Router, nodeIDs []keyspace.NodeID, onProgress ProgressFunc, deadline time.Time) error {
-	return evacuateNodes(r, nodeIDs, system.NodeDecommissioning, onProgress, deadline)
+	return evacuateNodes(r, nodeIDs, evacuation{state: system.NodeDecommissioning}, onProgress, deadline)
+}
+
+// DecommissionWithDataLoss is DecommissionNodes that also gives up such a node, with any last copies on its disk.
+func DecommissionWithDataLoss(
+	r *router.Router, nodeIDs []keyspace.NodeID, onProgress ProgressFunc, deadline time.Time,
+) error {
+	goal := evacuation{state: system.NodeDecommissioning, acceptsDataLoss: true}
+	return evacuateNodes(r, nodeIDs, goal, onProgress, deadline)
 }
 
 // UndrainNodes cancels a drain or an unfinished decommission.
@@ -44,11 +53,20 @@ func SetNodeState(r *router.Router, nodeIDs []keyspace.NodeID, state system.Node
 	return nil
 }
 
-func evacuateNodes(r *router.Router, nodeIDs []keyspace.NodeID, state system.NodeState, onProgress ProgressFunc, deadline time.Time) error {
+type evacuation struct {
+	state           system.NodeState
+	acceptsDataLoss bool
+}
+
+func evacuateNodes(
+	r *router.Router, nodeIDs []keyspace.NodeID, goal evacuation, onProgress ProgressFunc, deadline time.Time,
+) error {
+	state := goal.state
 	if err := SetNodeState(r, nodeIDs, state, deadline); err != nil {
 		return err
 	}
 	isCancelled, remaining := false, "no progress is known"
+	var lastCopyHolders []keyspace.NodeID
 	err := pollUntil(r, deadline, func() error {
 		status, err := router.CallRange(r, control.DescribePlacement, keyspace.SystemKey, nodeIDs, deadline)
 		if err != nil {
@@ -66,11 +84,23 @@ func evacuateNodes(r *router.Router, nodeIDs []keyspace.NodeID, state system.Nod
 			return nil
 		}
 		remaining = FormatProgress(unfinished)
+		if len(status.LastCopyHolders) > 0 && !goal.acceptsDataLoss {
+			lastCopyHolders = status.LastCopyHolders
+			return nil
+		} else if len(status.LastCopyHolders) > 0 {
+			request := system.RemoveNode{ID: status.LastCopyHolders[0], Version: status.SystemVersion}
+			// The next round shows the result, and repeats a request that has failed.
+			_, _ = router.CallRange(r, control.AbandonCopies, keyspace.SystemKey, request, deadline)
+		}
 		return errors.New("ranges remain")
 	})
 	switch {
 	case isCancelled:
 		return kv.NewError(kv.StatusFailed, "another command cancelled the change of nodes %v", nodeIDs)
+	case len(lastCopyHolders) > 0:
+		return kv.NewError(kv.StatusFailed, "the bucket has lost objects, and the disk of %s may hold the last copies of "+
+			"their keys, so the decommission is not finished; start the node on that disk, or restore the objects and run "+
+			"`tierkv gc run`; if the disk is lost, repeat the command with --accept-data-loss", formatIDs("node", lastCopyHolders))
 	case err != nil:
 		// The state change is committed and the cluster keeps working on it, so this is not a refusal.
 		return kv.NewError(kv.StatusUnknown, "stopped waiting (%v); nodes %v stay %s:\n%s", err, nodeIDs, state, remaining)

@@ -48,8 +48,8 @@ func (s *Status) checkBucket(problems *problemList) {
 		return node.Load.UnrebuiltObject != ""
 	}); len(nodes) > 0 {
 		problems.addProblem("last_copies_kept", SeverityWarning,
-			"The damaged object "+unrebuiltObject+" is not rebuilt, and its last hot copies are on "+formatIDs("node", nodes)+". That blocks their move, and a decommission.",
-			"Restore the object, or delete the span that `tierkv verify` names. To export the copies instead, see \"Missing objects\" in docs/tiering.md. Stopping a node during its decommission discards them.")
+			"The damaged object "+unrebuiltObject+" is not rebuilt, and its last hot copies are on "+formatIDs("node", nodes)+". They stay on disk, which can block a move, a decommission or writes.",
+			"Restore the object, or delete the span that `tierkv verify` names. To save the copies first, see \"Last copies\" in docs/runbooks.md.")
 	}
 	if nodes := s.selectNodes(func(node *NodeInfo) bool { return node.IsObjectStoreThrottled }); len(nodes) > 0 {
 		problems.addProblem("object_store_throttled", SeverityWarning,

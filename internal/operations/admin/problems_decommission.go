@@ -11,7 +11,10 @@ func isAwaited(node *NodeInfo) bool { return isDown(node) && node.State != syste
 
 func (s *Status) getDownNodeAction() string {
 	nodeIDs := s.selectNodes(isAwaited)
-	if len(nodeIDs) == 0 {
+	if len(nodeIDs) == 0 && s.State.BucketFindings.LostObjectCount > 0 {
+		return "Start the process: its disk may hold the last copies of lost objects. If that disk is lost too, " +
+			"repeat `tierkv node decommission` with --accept-data-loss."
+	} else if len(nodeIDs) == 0 {
 		return "None: the decommission is in progress, and needs no answer."
 	}
 	return "Start the process. If the machine is permanently lost, run `tierkv node decommission " + formatArguments(nodeIDs) + "`."

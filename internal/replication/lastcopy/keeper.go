@@ -181,7 +181,9 @@ func (k *Keeper) SetInspector(inspect Inspector) { k.inspect = inspect }
 func (k *Keeper) Start(methods *nodeapi.Registry) {
 	nodeapi.RegisterNodeMethod(methods, getHeldGenerationsMethod, k.getHeldGenerations)
 	nodeapi.RegisterNodeMethod(methods, mustDelayRemovalMethod, k.mustDelayRemoval)
-	nodeapi.RegisterNodeMethod(methods, nodeapi.HasUncheckedCopies, k.hasUncheckedCopies)
+	nodeapi.RegisterNodeMethod(methods, nodeapi.HasUncheckedCopies, func(kv.Empty) (bool, error) {
+		return k.HasUncheckedCopies(), nil
+	})
 	nodeapi.RegisterNodeMethod(methods, reportRebuildMethod, k.serveRebuildReport)
 	k.resumeDetachedRemovals()
 	k.startDamagePruner()

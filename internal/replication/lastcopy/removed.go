@@ -11,7 +11,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/codec"
 	"github.com/curlew-grid/tierkv/internal/base/invariant"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
-	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/effect"
 	"github.com/curlew-grid/tierkv/internal/replication/hotlist"
@@ -312,16 +311,14 @@ func (k *Keeper) AcquireRemovedCopy(state *rangestate.State, damaged manifest.Re
 	return nodeapi.View{}, false
 }
 
-// HasRemovedCopies reports whether the node keeps tables whose objects have not passed their check.
-func (k *Keeper) HasRemovedCopies() bool {
+// HasUncheckedCopies reports whether the node may hold the last hot copies of a damaged object, given that no range
+// uses it. An exported copy counts too, since its export is on the same disk.
+func (k *Keeper) HasUncheckedCopies() bool {
+	// A copy is added before its replica is destroyed, so this order misses none.
+	if len(k.Host.SelectReplicas(mayHaveUploadedData)) > 0 {
+		return true
+	}
 	k.removed.mutex.Lock()
 	defer k.removed.mutex.Unlock()
 	return len(k.removed.byKey) > 0
-}
-
-// hasUncheckedCopies serves nodeapi.HasUncheckedCopies.
-// An exported copy counts too, since its export is on the same disk.
-func (k *Keeper) hasUncheckedCopies(kv.Empty) (bool, error) {
-	// A copy is added before its replica is destroyed, so this order misses none.
-	return len(k.Host.SelectReplicas(mayHaveUploadedData)) > 0 || k.HasRemovedCopies(), nil
 }

@@ -1,6 +1,7 @@
 package multiraft_test
 
 import (
+	"errors"
 	"log/slog"
 	"path"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/routing/importapi"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/server/node"
 )
 
 var withoutErrorLogs = nodetest.Options{LogLevel: slog.LevelError + 1}
@@ -149,25 +151,72 @@ func TestDecommissionWaitsForRemovedCopy(t *testing.T) {
 	})
 }
 
-func TestKnownIssueDecommissionOfSilentNodeDropsLastCopies(t *testing.T) {
-	options := nodetest.Options{LogLevel: slog.LevelError + 1, Settings: []string{"auto_balance=false"}}
-	nodetest.RunKnownIssue(t, options, "the key is unreadable", func(cluster *nodetest.Cluster, isHolderSilent bool) bool {
-		c := testCluster{cluster, t}
+func runWithoutBalancing(t *testing.T, test func(c testCluster)) {
+	runCluster(t, nodetest.Options{LogLevel: slog.LevelError + 1, Settings: []string{"auto_balance=false"}}, test)
+}
+
+func (c testCluster) waitUntilExit(decommissioned *nodetest.Member) {
+	c.WaitUntil("the node exits", func() bool { return decommissioned.Node == nil })
+	if !errors.Is(decommissioned.StopError, node.ErrDecommissioned) {
+		c.t.Errorf("the node has stopped with %v, expected %v", decommissioned.StopError, node.ErrDecommissioned)
+	}
+	c.Nodes = slices.DeleteFunc(c.Nodes, func(member *nodetest.Member) bool { return member == decommissioned })
+}
+
+// No cycle has found the loss, so the decommission ends without the node.
+func TestDecommissionedNodeChecksItsCopiesBeforeItExits(t *testing.T) {
+	runWithoutBalancing(t, func(c testCluster) {
 		holder, _ := c.loseObjectOfOneHolder()
 		holderID := holder.GetNodeID()
-		if holder.IsStopAllowed = true; isHolderSilent {
-			c.KillNode(holder)
-		}
+		holder.IsStopAllowed = true
+		c.KillNode(holder)
 		c.RequireNoError(admin.DecommissionNodes(c.Router, []keyspace.NodeID{holderID}, nil, c.GetDeadline()))
-		// In the seconds before it exits, a returning node can still have the object rebuilt.
-		if c.Bucket.SetFaults(objstore.Faults{IsDown: true}); isHolderSilent {
-			c.StartNode(holder)
+		// The routers of restarted nodes do not know the holder's address.
+		for _, member := range c.Nodes {
+			if member != holder {
+				c.restartNode(member)
+			}
 		}
+		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		c.StartNode(holder)
 		c.Sleep(quietPeriod)
+		// After a restart, the node knows at once that it is decommissioned.
+		c.KillNode(holder)
+		c.StartNode(holder)
+		if c.Sleep(quietPeriod); holder.Node == nil {
+			t.Fatalf("the node has stopped with %v, expected it to wait for the bucket", holder.StopError)
+		}
 		c.Bucket.SetFaults(objstore.Faults{})
-		c.Sleep(time.Minute)
-		return c.Router.Execute(kv.Request{Kind: kv.KindGet, Key: []byte("e")}, c.Now().Add(30*time.Second)).Status != kv.StatusOK
+		c.waitUntilExit(holder)
+		c.RequireContents()
 	})
+}
+
+func TestDecommissionOfDeadNodeWaitsWhileObjectsAreLost(t *testing.T) {
+	for name, acceptsDataLoss := range map[string]bool{"the node returns": false, "the loss is accepted": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithoutBalancing(t, func(c testCluster) {
+				holder, _ := c.loseObjectOfOneHolder()
+				nodeIDs := []keyspace.NodeID{holder.GetNodeID()}
+				holder.IsStopAllowed = true
+				c.KillNode(holder)
+				c.Sleep(quietPeriod)
+				c.CollectGarbage()
+				err := admin.DecommissionNodes(c.Router, nodeIDs, nil, c.GetDeadline())
+				c.Sleep(time.Minute)
+				if err == nil || !strings.Contains(err.Error(), "--accept-data-loss") || c.ReadSystemState().IsDecommissioned(nodeIDs[0]) {
+					t.Fatalf("the command ended with %v, expected an unfinished decommission and an error that names the flag", err)
+				}
+				if acceptsDataLoss {
+					c.RequireNoError(admin.DecommissionWithDataLoss(c.Router, nodeIDs, nil, c.GetDeadline()))
+				}
+				// The copies are used even then, if the disk turns up.
+				c.StartNode(holder)
+				c.waitUntilExit(holder)
+				c.RequireContents()
+			})
+		})
+	}
 }
 
 // The returning voter cannot keep its tables below the snapshot's, since generations between them are evicted.

@@ -33,7 +33,8 @@ func ListArchives(disk vfs.FS) (archives []Archive, _ error) {
 	return archives, nil
 }
 
-// IsFullyReplicated reports whether every range has a leader, and all its replicas on confirmed nodes that answer.
+// IsFullyReplicated reports whether every range has a leader, and all its replicas on confirmed nodes that answer,
+// and the bucket has lost no object.
 // A retired node ID never answers. A split or merge may have given its keys to any range, so all ranges count.
 func IsFullyReplicated(status *admin.Status) bool {
 	isUsable := map[keyspace.NodeID]bool{}
@@ -45,7 +46,9 @@ func IsFullyReplicated(status *admin.Status) bool {
 	needsRepair := func(info admin.RangeInfo) bool {
 		return info.Leader == 0 || slices.ContainsFunc(info.ListVoters(), isUnusable)
 	}
-	return isComplete && status.UnderReplicatedCount == 0 && !slices.ContainsFunc(ranges, needsRepair)
+	// The retired tables may be the last copies of a lost object's keys.
+	hasLostObjects := status.State.BucketFindings.LostObjectCount > 0
+	return isComplete && !hasLostObjects && status.UnderReplicatedCount == 0 && !slices.ContainsFunc(ranges, needsRepair)
 }
 
 // DeleteFiles deletes the archive, which has the given directories, and retired/ with the last archive.
