@@ -16,6 +16,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/operations/lostwrites"
 	"github.com/curlew-grid/tierkv/internal/routing/rpc"
 )
 
@@ -36,10 +37,10 @@ Each output line has the key, the status and the value, separated by tabs.`,
 	}
 	b := addBatchFlags(command)
 	b.hasKeyLines = true
-	b.parseLine = func(line []byte) (request kv.Request, err error) {
+	b.parseLine = func(line []byte) (request kv.Request, isLost bool, err error) {
 		request.Kind = kv.KindGet
 		request.Key, err = b.encoding.decodeArgument("key", string(line))
-		return request, err
+		return request, false, err
 	}
 	return command
 }
@@ -55,7 +56,8 @@ func newBatchWriteCommand() *cobra.Command {
 Writes of one key keep their order. Each output line has the key and the status.
 
 Each line succeeds or fails by itself. With --atomic, consecutive lines of one key group, at most 64, are applied together
-or not at all, except that a line whose "if_newer" does not hold is only reported as skipped.`,
+or not at all, except that a line whose "if_newer" does not hold is only reported as skipped.
+A line with "lost": true, from a node's lost-writes/ directory, is skipped if it could undo a write or deletion of its key.`,
 		Example: `  tierkv scan --prefix m/ --json | tierkv batch write --endpoints other:7401
   echo '{"key": "a", "value": "2", "if_value": "1"}' | tierkv batch write`,
 		Args: cobra.NoArgs,
@@ -64,6 +66,8 @@ or not at all, except that a line whose "if_newer" does not hold is only reporte
 	b.parseLine = parseWriteLine
 	command.Flags().BoolVar(&b.showsProgress, "progress", false, "print only the lines that do not succeed, and the count of all on standard error")
 	command.Flags().BoolVar(&b.isAtomic, "atomic", false, "apply consecutive lines of one key group together")
+	command.Flags().StringSliceVar(&b.lost.forcedNames, "force-lost", nil,
+		"apply lost writes even to keys of these `kinds`: changed, deleted, unreadable")
 	return command
 }
 
@@ -72,7 +76,7 @@ type batchRun struct {
 	invocation
 	ctx       context.Context //nolint:containedctx // A batchRun lasts for one command.
 	encoding  *hexFlag
-	parseLine func(line []byte) (kv.Request, error)
+	parseLine func(line []byte) (request kv.Request, isLost bool, _ error)
 	// hasKeyLines is set if a line is a key, in which white space and U+FEFF are significant.
 	hasKeyLines             bool
 	isAtomic, showsProgress bool
@@ -81,6 +85,7 @@ type batchRun struct {
 	inputFile *os.File
 	// atomic, which isAtomic adds, replaces lines.
 	atomic *atomicBatch
+	lost   lostLines
 
 	lines     []batchLine
 	isWritten map[string]bool
@@ -102,6 +107,8 @@ type batchLine struct {
 	err     error
 	// sequence is zero unless the line is a change from `feed read`.
 	sequence uint64
+	// isLost is set for a line of an export of lost writes.
+	isLost bool
 }
 
 func (l *batchLine) newInvalidResponse(err error) kv.Response {
@@ -113,6 +120,10 @@ func addBatchFlags(command *cobra.Command) *batchRun {
 	path := command.Flags().StringP("file", "f", "-", "read the lines from this `path`; - is standard input")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		input := command.InOrStdin()
+		forcedConflicts, err := b.lost.parseForcedConflicts()
+		if err != nil {
+			return err
+		}
 		if len(arguments) > 0 && command.Flags().Changed("file") {
 			return newUsageError("expected either KEY arguments or --file")
 		} else if *path != "-" {
@@ -131,6 +142,7 @@ func addBatchFlags(command *cobra.Command) *batchRun {
 		return flags.runWithRouter(command, func(current invocation) (err error) {
 			output := bufio.NewWriterSize(current.output, 64<<10)
 			b.ctx, b.invocation, b.output = command.Context(), current, output
+			b.lost.loader, b.lost.skipCounts = lostwrites.NewLoader(b.router, forcedConflicts), map[lostwrites.Conflict]int{}
 			if b.isAtomic {
 				if b.atomic, err = newAtomicBatch(b); err != nil {
 					return err
@@ -152,7 +164,9 @@ func addBatchFlags(command *cobra.Command) *batchRun {
 			if b.showsProgress {
 				b.printProgress(0)
 			}
-			return b.summarizeResults(cmp.Or(err, output.Flush()))
+			err = cmp.Or(err, output.Flush())
+			b.printSkipCounts()
+			return b.summarizeResults(err)
 		})
 	}
 	return b
@@ -224,7 +238,10 @@ func (b *batchRun) runCompleteLines(isBatchEnd bool) error {
 func (b *batchRun) addLine(number int, text []byte) error {
 	line := batchLine{number: number}
 	b.hasFeedLines = b.hasFeedLines || !b.hasKeyLines && bytes.Contains(text, []byte(`"sequence":`))
-	if line.request, line.err = b.parseLine(text); line.err == nil {
+	line.request, line.isLost, line.err = b.parseLine(text)
+	if line.err == nil && line.isLost && b.isAtomic {
+		line.err = errors.New("a lost write cannot be part of an atomic write; omit --atomic")
+	} else if line.err == nil {
 		line.err = line.request.Validate()
 	}
 	if b.isAtomic {
@@ -248,9 +265,11 @@ func (b *batchRun) addLine(number int, text []byte) error {
 
 // runLines prints the results of the collected lines. It fails if the cluster did not serve one, since a later write of that key must not follow.
 func (b *batchRun) runLines() error {
-	var requests []kv.Request
+	var requests, lostWrites []kv.Request
 	for _, line := range b.lines {
-		if line.err == nil {
+		if line.err == nil && line.isLost {
+			lostWrites = append(lostWrites, line.request)
+		} else if line.err == nil {
 			requests = append(requests, line.request)
 		}
 	}
@@ -261,19 +280,28 @@ func (b *batchRun) runLines() error {
 		_ = b.router.LoadRoutes(keyspace.UserSpan, deadline)
 	}
 	responses, largestSize := rpc.ExecuteBatch(b.ctx, b.router, requests, deadline), 0
+	lostResults := b.lost.loader.LoadWrites(lostWrites, deadline)
 	var failure, printErr error
 	for _, line := range b.lines {
-		var response kv.Response
-		if line.err == nil {
-			response, responses = responses[0], responses[1:]
-		} else {
-			response = line.newInvalidResponse(line.err)
+		var result lostwrites.Result
+		switch {
+		case line.err != nil:
+			result.Response = line.newInvalidResponse(line.err)
+		case line.isLost:
+			result, lostResults = lostResults[0], lostResults[1:]
+		default:
+			result.Response, responses = responses[0], responses[1:]
 		}
+		response := &result.Response
 		if getExitCode(response.GetError()) >= exitUnavailable {
 			failure = cmp.Or(failure, response.GetError())
 		}
 		largestSize = max(largestSize, len(response.Value))
-		printErr = cmp.Or(printErr, b.recordResult(&line, &response, response.Status.String()))
+		if result.SkipReason != "" {
+			printErr = cmp.Or(printErr, b.recordSkip(&line, result.SkipReason))
+		} else {
+			printErr = cmp.Or(printErr, b.recordResult(&line, response, response.Status.String()))
+		}
 	}
 	b.window.Adjust(len(b.lines), largestSize)
 	clear(b.lines)

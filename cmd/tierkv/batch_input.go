@@ -15,7 +15,7 @@ import (
 // writeJSON is one input line of `batch write`.
 type writeJSON struct {
 	Key, KeyHex, Value, ValueHex, IfValue, IfValueHex *string
-	IsDelete, IfAbsent, IfPresent                     bool
+	IsDelete, IsLost, IfAbsent, IfPresent             bool
 	IfNewer                                           *int
 }
 
@@ -24,7 +24,7 @@ func (w *writeJSON) indexFields() map[string]any {
 	return map[string]any{
 		"key": &w.Key, "key_hex": &w.KeyHex, "value": &w.Value, "value_hex": &w.ValueHex, "delete": &w.IsDelete,
 		"if_value": &w.IfValue, "if_value_hex": &w.IfValueHex, "if_absent": &w.IfAbsent, "if_present": &w.IfPresent,
-		"if_newer": &w.IfNewer,
+		"if_newer": &w.IfNewer, "lost": &w.IsLost,
 	}
 }
 
@@ -88,30 +88,39 @@ func formatJSON(value any) string {
 	return fmt.Sprintf("%.40s", encoded)
 }
 
-func parseWriteLine(line []byte) (request kv.Request, _ error) {
+// parseWriteLine sets isLost for a line of an export of lost writes.
+func parseWriteLine(line []byte) (request kv.Request, isLost bool, _ error) {
 	write, err := decodeWriteJSON(line)
 	if err != nil {
-		return request, err
+		return request, false, err
 	}
+	request, err = write.newRequest()
+	if err == nil && write.IsLost && request.Condition != kv.ConditionNone {
+		err = errors.New(`expected either "lost": true or a condition`)
+	}
+	return request, write.IsLost, err
+}
+
+func (w *writeJSON) newRequest() (request kv.Request, err error) {
 	var keyErr, valueErr, expectedErr error
-	request.Key, keyErr = decodeJSONBytes("key", write.Key, write.KeyHex)
-	request.Value, valueErr = decodeJSONBytes("value", write.Value, write.ValueHex)
-	request.Expected, expectedErr = decodeJSONBytes("if_value", write.IfValue, write.IfValueHex)
+	request.Key, keyErr = decodeJSONBytes("key", w.Key, w.KeyHex)
+	request.Value, valueErr = decodeJSONBytes("value", w.Value, w.ValueHex)
+	request.Expected, expectedErr = decodeJSONBytes("if_value", w.IfValue, w.IfValueHex)
 	if err := errors.Join(keyErr, valueErr, expectedErr); err != nil {
 		return request, err
 	}
-	if write.IsDelete == (request.Value != nil) {
+	if w.IsDelete == (request.Value != nil) {
 		return request, errors.New(`expected either "value" or "delete": true`)
 	}
-	if request.Kind = kv.KindPut; write.IsDelete {
+	if request.Kind = kv.KindPut; w.IsDelete {
 		request.Kind = kv.KindDelete
 	}
-	if write.IfNewer != nil {
-		if request.Condition, err = kv.NewNewerCondition(*write.IfNewer); err != nil {
+	if w.IfNewer != nil {
+		if request.Condition, err = kv.NewNewerCondition(*w.IfNewer); err != nil {
 			return request, fmt.Errorf("if_newer: %w", err)
 		}
 	}
-	for condition, isSet := range [...]bool{kv.ConditionAbsent: write.IfAbsent, kv.ConditionPresent: write.IfPresent, kv.ConditionEquals: request.Expected != nil} {
+	for condition, isSet := range [...]bool{kv.ConditionAbsent: w.IfAbsent, kv.ConditionPresent: w.IfPresent, kv.ConditionEquals: request.Expected != nil} {
 		if isSet && request.Condition != kv.ConditionNone {
 			return request, errors.New("expected at most one of if_absent, if_present, if_value and if_newer")
 		} else if isSet {

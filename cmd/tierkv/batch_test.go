@@ -87,7 +87,7 @@ func FuzzParseWriteLine(f *testing.F) {
 		f.Add([]byte(line))
 	}
 	f.Fuzz(func(t *testing.T, line []byte) {
-		if request, err := parseWriteLine(line); err == nil && (request.Kind == kv.KindPut) != (request.Value != nil) {
+		if request, _, err := parseWriteLine(line); err == nil && (request.Kind == kv.KindPut) != (request.Value != nil) {
 			t.Errorf("line %q gave %+v", line, request)
 		}
 	})

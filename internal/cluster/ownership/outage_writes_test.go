@@ -24,7 +24,7 @@ func requireExport(t *testing.T, key, value string, members ...*nodetest.Member)
 			data, _ := vfs.ReadFile(member.Disk, path.Join(lastcopy.LostWritesDirectory, name))
 			lines = append(lines, data...)
 		}
-		if expected := fmt.Sprintf(`{"key_hex":"%x","value_hex":"%x"}`, key, value); !strings.Contains(string(lines), expected) {
+		if expected := fmt.Sprintf(`{"key_hex":"%x","value_hex":"%x","lost":true}`, key, value); !strings.Contains(string(lines), expected) {
 			t.Errorf("%s has exported %q, expected the line %s", member.Address, lines, expected)
 		}
 	}

@@ -74,7 +74,7 @@ func (s *Status) checkDisks(problems *problemList) {
 		problems.addProblem("exports_kept", SeverityWarning,
 			"The directory lost-writes/ of "+formatIDs("node", nodes)+" has keys of replicas that could not be compared with their ranges, or of a damaged object. "+
 				"It counts against the disk limit.",
-			"For files named object-*, see \"Missing objects\" in docs/tiering.md. Delete the others, "+
+			"For files named *object-*, see \"Last copies\" in docs/runbooks.md. Delete the others, "+
 				"unless a node was restored from a copy of its disk; then see \"Lost writes\" in docs/copies.md.")
 	}
 	if nodes := s.selectNodes(func(node *NodeInfo) bool { return node.Load.IsRolledBack }); len(nodes) > 0 {

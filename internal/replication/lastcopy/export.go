@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
 	"github.com/curlew-grid/tierkv/internal/replication/effect"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
@@ -35,6 +36,8 @@ type exportedWrite struct {
 	KeyHex   string  `json:"key_hex"`
 	ValueHex *string `json:"value_hex,omitempty"`
 	IsDelete bool    `json:"delete,omitempty"`
+	// IsLost keeps that command from undoing later writes of the key. Release 0.5 refuses a line with it.
+	IsLost bool `json:"lost,omitempty"`
 }
 
 type exportedSpan struct {
@@ -42,12 +45,16 @@ type exportedSpan struct {
 	EndHex   string `json:"end_hex"`
 }
 
-func encodeWrite(encoder *json.Encoder, key, value []byte, isDelete bool) error {
-	line := exportedWrite{KeyHex: hex.EncodeToString(key), IsDelete: isDelete}
-	if !isDelete {
-		line.ValueHex = new(hex.EncodeToString(value))
+// newLineWriter returns the function that encodes the lines of an export.
+func (k *Keeper) newLineWriter(output io.Writer) writeVisitor {
+	encoder, isLost := json.NewEncoder(output), k.ActiveVersion.Supports(version.Cluster6)
+	return func(key, value []byte, isDelete bool) error {
+		line := exportedWrite{KeyHex: hex.EncodeToString(key), IsDelete: isDelete, IsLost: isLost}
+		if !isDelete {
+			line.ValueHex = new(hex.EncodeToString(value))
+		}
+		return encoder.Encode(line)
 	}
-	return encoder.Encode(line)
 }
 
 // ExportReplicas writes the data of all user ranges to LostWritesDirectory. mayHaveUploaded is as in ExportCapture.
@@ -83,7 +90,9 @@ func (k *Keeper) ExportCapture(capture *replica.Capture, mayHaveUploaded bool) e
 		err = k.FS.CreateDirectory(LostWritesDirectory)
 	}
 	if err == nil {
-		err = k.replaceExportFile(baseName+writesSuffix, temporarySuffix, func(output io.Writer) error { return writeHotData(&view, tail, output) })
+		err = k.replaceExportFile(baseName+writesSuffix, temporarySuffix, func(output io.Writer) error {
+			return visitNewestWrites(&view, tail, k.newLineWriter(output))
+		})
 	}
 	if err == nil && len(tail.deletedSpans) > 0 {
 		err = k.replaceExportFile(baseName+deletionsSuffix, temporarySuffix, func(output io.Writer) error {
@@ -199,16 +208,6 @@ func visitAppliedWrites(view *replica.View, tail *exportedTail, visit writeVisit
 	span := view.State.Descriptor.Span
 	merged := table.Merge(table.Forward, append(view.OpenMemtables(span, table.Forward), view.Hot.NewIterator(span, table.Forward))...)
 	return visitEntries(tail.hidden.Filter(merged, span, 0, table.Forward), visit)
-}
-
-func writeHotData(view *replica.View, tail *exportedTail, output io.Writer) error {
-	encoder := json.NewEncoder(output)
-	err := visitAppliedWrites(view, tail, func(key, value []byte, isDelete bool) error { return encodeWrite(encoder, key, value, isDelete) })
-	for index := 0; err == nil && index < len(tail.writes); index++ {
-		write := tail.writes[index]
-		err = encodeWrite(encoder, write.Key, write.Value, write.IsDelete)
-	}
-	return err
 }
 
 // writeDeletions lists the range deletions of tail, which `tierkv batch write` cannot repeat. The state has no record of the

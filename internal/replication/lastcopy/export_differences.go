@@ -2,7 +2,6 @@ package lastcopy
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"io"
 	"slices"
@@ -63,12 +62,12 @@ func (w *differenceWriter) flushWrites() error {
 			return response.GetError()
 		}) != nil
 	}
-	encoder := json.NewEncoder(w.output)
+	writeLine := k.newLineWriter(w.output)
 	for index, write := range batch {
 		if isPresent[index] {
 			continue
 		}
-		if err := encodeWrite(encoder, write.Key, write.Value, write.IsDelete); err != nil {
+		if err := writeLine(write.Key, write.Value, write.IsDelete); err != nil {
 			return err
 		}
 		w.lineCount++

@@ -1,7 +1,6 @@
 package lastcopy
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
 	"path"
@@ -50,8 +49,7 @@ func (k *Keeper) exportRemovedCopy(
 	err := k.replaceExportFile(name, temporarySuffix, func(output io.Writer) error {
 		limited := k.newLimitedWriter(output)
 		limited.remainingBytes = min(limited.remainingBytes, k.measureExportHeadroom())
-		encoder := json.NewEncoder(limited)
-		addLine := func(key, value []byte, isDelete bool) error { return encodeWrite(encoder, key, value, isDelete) }
+		addLine := k.newLineWriter(limited)
 		for _, failure := range failures {
 			for _, span := range failure.UnrebuiltSpans {
 				entries := hot.NewIterator(span, table.Forward)

@@ -324,7 +324,7 @@ func TestRemovedReplicaExportsPartialCopies(t *testing.T) {
 			t.Fatalf("the exports are %q, expected one of an object", names)
 		}
 		lines, err := vfs.ReadFile(holder.Disk, path.Join(lastcopy.LostWritesDirectory, names[0]))
-		if expected := `{"key_hex":"66","value_hex":"6e6577"}` + "\n"; err != nil || string(lines) != expected {
+		if expected := `{"key_hex":"66","value_hex":"6e6577","lost":true}` + "\n"; err != nil || string(lines) != expected {
 			t.Fatalf("the export is %q (error: %v), expected %q", lines, err, expected)
 		}
 		if !c.hasProblem("last_copies_kept") || !c.hasProblem("exports_kept") || !c.hasUncheckedCopies(holder) {

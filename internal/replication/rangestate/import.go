@@ -244,6 +244,11 @@ func mergeImports(left, right *State) ImportState {
 	return merged
 }
 
+// MayHaveForgotten reports whether key may have had a deletion that no tombstone records, inside a hold or not.
+func (i *ImportState) MayHaveForgotten(key keyspace.Key) bool {
+	return !i.HasHistory || slices.ContainsFunc(i.Forgotten, func(known Purge) bool { return known.Span.ContainsKey(key) })
+}
+
 // ListForgottenSpans returns the parts of span, outside the holds, that may have had a deletion that no tombstone records.
 func (s *State) ListForgottenSpans(span keyspace.Span) (forgotten []keyspace.Span) {
 	if span = span.Intersect(s.Descriptor.Span); span.IsEmpty() {

@@ -45,9 +45,9 @@ func TestExportOfLostWritesHasAllOfAtomicWrite(t *testing.T) {
 		c.WaitUntil("status reports the loss", func() bool { return findProblem(c, "writes_lost").Code != "" })
 		lines := readLostWrites(c, witness)
 		for line, isExpected := range map[string]bool{
-			fmt.Sprintf(`{"key_hex":"%x","value_hex":"33"}`, "m/h3"):    true,
-			fmt.Sprintf(`{"key_hex":"%x","delete":true}`, "m/h2"):       true,
-			fmt.Sprintf(`{"key_hex":"%x","value_hex":"33"}`, "m/state"): false,
+			fmt.Sprintf(`{"key_hex":"%x","value_hex":"33","lost":true}`, "m/h3"):    true,
+			fmt.Sprintf(`{"key_hex":"%x","delete":true,"lost":true}`, "m/h2"):       true,
+			fmt.Sprintf(`{"key_hex":"%x","value_hex":"33","lost":true}`, "m/state"): false,
 		} {
 			if strings.Contains(lines, line) != isExpected {
 				t.Errorf("the witness has saved %q; expected the line %s: %t", lines, line, isExpected)

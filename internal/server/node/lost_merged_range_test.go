@@ -62,7 +62,7 @@ func tryMergeWithoutWitness(c *nodetest.Cluster, isRolledBack bool, beforeReturn
 func TestWitnessExportsLostWritesOfMergedRange(t *testing.T) {
 	nodetest.Run(t, lostSplitOptions, func(c *nodetest.Cluster) {
 		mergeWithoutWitness(c, true, func() {})
-		expected := fmt.Sprintf(`{"key_hex":"%x","value_hex":"%x"}`, "z", "lost")
+		expected := fmt.Sprintf(`{"key_hex":"%x","value_hex":"%x","lost":true}`, "z", "lost")
 		if lines := readLostWrites(c, c.Nodes[1]); !strings.Contains(lines, expected) {
 			t.Errorf("the witness has saved %q, expected the line %s", lines, expected)
 		}
@@ -87,7 +87,7 @@ func TestMergedRangeOfAbsentVoterExportsOnlyChangedKeys(t *testing.T) {
 			mergeWithoutWitness(c, false, func() {
 				if c.KillNode(c.Nodes[0]); isChanged {
 					c.PutValue("changed", "z")
-					expected = fmt.Sprintf(`{"key_hex":"%x","value_hex":"%x"}`+"\n", "z", "lost")
+					expected = fmt.Sprintf(`{"key_hex":"%x","value_hex":"%x","lost":true}`+"\n", "z", "lost")
 				}
 			})
 			if lines, problem := readLostWrites(c, witness), findProblem(c, "exports_kept"); lines != expected || (problem.Code != "") != isChanged {

@@ -109,7 +109,7 @@ func (s lostSplitScenario) runScenario(t *testing.T, c *nodetest.Cluster) {
 	c.RequireContents()
 	lines := readLostWrites(c, witness)
 	for _, key := range lostSplitKeys {
-		if expected := fmt.Sprintf(`{"key_hex":"%x","value_hex":"%x"}`, key, "lost"); !strings.Contains(lines, expected) {
+		if expected := fmt.Sprintf(`{"key_hex":"%x","value_hex":"%x","lost":true}`, key, "lost"); !strings.Contains(lines, expected) {
 			t.Errorf("the witness has saved %q, expected the line %s", lines, expected)
 		}
 	}

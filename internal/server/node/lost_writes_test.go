@@ -13,8 +13,10 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/cluster/ownership"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/operations/lostwrites"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
 	"github.com/curlew-grid/tierkv/internal/replication/lastcopy"
@@ -82,7 +84,7 @@ func TestReturningWitnessSavesLostWritesAndRejoinsRange(t *testing.T) {
 						c.KillNode(restored)
 					}
 					c.PutValue("repeated", "key")
-					expected := fmt.Sprintf(`{"key_hex":%q,"value_hex":%q}`, hex.EncodeToString([]byte("key")), hex.EncodeToString([]byte("current")))
+					expected := fmt.Sprintf(`{"key_hex":%q,"value_hex":%q,"lost":true}`, hex.EncodeToString([]byte("key")), hex.EncodeToString([]byte("current")))
 					if lines := readLostWrites(c, witness); !strings.Contains(lines, expected) {
 						t.Fatalf("the witness has saved %q, expected the line %s", lines, expected)
 					}
@@ -101,23 +103,39 @@ func TestReturningWitnessSavesLostWritesAndRejoinsRange(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLoadedExportUndoesLaterWrites(t *testing.T) {
-	nodetest.RunKnownIssue(t, nodetest.Options{LogLevel: slog.LevelError + 1}, "the export replaces a later value", func(c *nodetest.Cluster, isRewritten bool) bool {
-		serveWithoutWitness(c, 5, 0, 10)
-		expected, witness := "current", c.Nodes[1]
-		if isRewritten {
-			expected = "rewritten"
-			c.PutValue(expected, "key")
-		}
-		c.StartNode(witness)
-		c.Bucket.SetFaults(objstore.Faults{})
-		c.WaitUntil("status reports the loss", func() bool { return findProblem(c, "writes_lost").Code != "" })
-		for line := range strings.Lines(readLostWrites(c, witness)) {
-			fields := decodeExportLine(c, line)
-			c.PutValue(fields["value_hex"], fields["key_hex"])
-		}
-		return readValue(c) != expected
-	})
+func TestLoadedExportUndoesNoLaterWrite(t *testing.T) {
+	for name, test := range map[string]struct {
+		change   func(*nodetest.Cluster)
+		forced   []lostwrites.Conflict
+		expected string
+	}{
+		"later put":        {func(c *nodetest.Cluster) { c.PutValue("rewritten", "key") }, nil, "rewritten"},
+		"later deletion":   {func(c *nodetest.Cluster) { c.DeleteKeys("key") }, nil, ""},
+		"forced overwrite": {func(*nodetest.Cluster) {}, []lostwrites.Conflict{lostwrites.ConflictChanged}, "current"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.Run(t, nodetest.Options{LogLevel: slog.LevelError + 1}, func(c *nodetest.Cluster) {
+				serveWithoutWitness(c, 5, 0, 10)
+				test.change(c)
+				witness := c.Nodes[1]
+				c.StartNode(witness)
+				c.Bucket.SetFaults(objstore.Faults{})
+				c.WaitUntil("status reports the loss", func() bool { return findProblem(c, "writes_lost").Code != "" })
+				loader := lostwrites.NewLoader(c.Router, test.forced)
+				for line := range strings.Lines(readLostWrites(c, witness)) {
+					if !strings.Contains(line, `"lost":true`) {
+						t.Fatalf("the line %s is valid input for a blind write", line)
+					}
+					fields := decodeExportLine(c, line)
+					write := kv.Request{Kind: kv.KindPut, Key: []byte(fields["key_hex"]), Value: []byte(fields["value_hex"])}
+					c.RequireNoError(loader.LoadWrites([]kv.Request{write}, c.GetDeadline())[0].Response.GetError())
+				}
+				if response := c.GetKey("key"); string(response.Value) != test.expected {
+					t.Errorf("the get returned %+v, expected the value %q", response, test.expected)
+				}
+			})
+		})
+	}
 }
 
 // decodeExportLine returns the decoded hexadecimal fields of line.
