@@ -21,7 +21,8 @@ const (
 
 // findHistoryMethod takes sorted keys, and answers for those of the first key's range whether they may ever have been
 // written. A range remembers the spans of the deletions whose tombstones it has dropped, as imports require (I21).
-var findHistoryMethod = kv.NewQuery[[]keyspace.Key, []bool]("range.find_key_history", kv.ForClusterAdmin, kv.MetadataMemory)
+var findHistoryMethod = kv.NewQuery[[]keyspace.Key, []bool](
+	"range.find_key_history", kv.ForClusterAdmin, kv.MetadataMemory)
 
 type historyServer struct {
 	*nodeapi.Services

@@ -185,9 +185,10 @@ func (k *Keeper) recordFindings(findings [][]Finding) {
 	var damaged, intact []manifest.Reference
 	for _, ofEviction := range findings {
 		for _, finding := range ofEviction {
+			_, wasDamaged := k.damage.findRecord(finding.Reference)
 			if finding.State == TableDamaged {
 				damaged = append(damaged, *finding.Reference)
-			} else if _, wasDamaged := k.damage.findRecord(finding.Reference); wasDamaged && finding.State == TableIntact {
+			} else if wasDamaged && finding.State == TableIntact {
 				intact = append(intact, *finding.Reference)
 			}
 		}
@@ -209,7 +210,8 @@ func (k *Keeper) serveRebuildReport(report RebuildReport) (kv.Empty, error) {
 		return kv.Empty{}, nil
 	}
 	now := k.Scheduler.Now()
-	k.editDamage([]manifest.Reference{report.Reference}, func(record *damageRecord, reference *manifest.Reference) bool {
+	references := []manifest.Reference{report.Reference}
+	k.editDamage(references, func(record *damageRecord, reference *manifest.Reference) bool {
 		record.addReference(reference, now)
 		isReported := func(id snapshotmeta.ID) bool { return id == report.SnapshotID }
 		record.SnapshotIDs = slices.DeleteFunc(slices.Clone(record.SnapshotIDs), isReported)

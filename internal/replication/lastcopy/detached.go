@@ -77,7 +77,8 @@ func (d *detachedCopies) loadRecords(records map[string][]byte) ([]*detachedCopy
 // listCopies returns the copies of later epochs first.
 func (d *detachedCopies) listCopies() []*detachedCopy {
 	return slices.SortedFunc(maps.Values(d.byKey), func(a, b *detachedCopy) int {
-		return cmp.Or(cmp.Compare(b.State.Descriptor.Epoch, a.State.Descriptor.Epoch), cmp.Compare(a.State.Descriptor.ID, b.State.Descriptor.ID))
+		left, right := &a.State.Descriptor, &b.State.Descriptor
+		return cmp.Or(cmp.Compare(right.Epoch, left.Epoch), cmp.Compare(left.ID, right.ID))
 	})
 }
 
@@ -95,11 +96,13 @@ func (k *Keeper) DetachCopy(holder Replica, lastIndex keyspace.LogIndex) error {
 	rangeID := saved.RangeID
 	key := fmt.Sprintf("%s%d-%d", detachedPrefix, rangeID, saved.State.Descriptor.Epoch)
 	entries := saved.Entries
-	if count := slices.IndexFunc(entries, func(entry consensus.Entry) bool { return entry.Index > lastIndex }); count >= 0 {
+	count := slices.IndexFunc(entries, func(entry consensus.Entry) bool { return entry.Index > lastIndex })
+	if count >= 0 {
 		entries = entries[:count]
 	}
 	record := detachedRecord{
-		State: saved.State, Applied: saved.Applied, Deduplication: saved.Deduplication, Entries: consensus.AppendEntries(nil, entries),
+		State: saved.State, Applied: saved.Applied, Deduplication: saved.Deduplication,
+		Entries: consensus.AppendEntries(nil, entries),
 	}
 	previous := k.detached.byKey[key]
 	if previous != nil && previous.Applied == record.Applied && bytes.Equal(previous.Entries, record.Entries) {
@@ -122,7 +125,8 @@ func (k *Keeper) DetachCopy(holder Replica, lastIndex keyspace.LogIndex) error {
 	} else {
 		k.startDetachedRemoval(key, saved.State.Descriptor.Span)
 	}
-	k.Logger.Info("keeping a copy of a replica that missed a split until majorities serve its keys", "range", rangeID, "span", saved.State.Descriptor.Span)
+	k.Logger.Info("keeping a copy of a replica that missed a split until majorities serve its keys",
+		"range", rangeID, "span", saved.State.Descriptor.Span)
 	return nil
 }
 
@@ -191,11 +195,13 @@ func (k *Keeper) CaptureDetachedCopies(span keyspace.Span) (captures []replica.C
 		if state := detached.State; state.Descriptor.Span.Overlaps(span) {
 			record := detached.Hot
 			record.DistrustEarlierRelease(state)
-			view := replica.View{State: state, Hot: detached.version.Acquire().AttachDeletions(record.Deletions), EvictedGenerations: record.EvictedGenerations}
+			hot := detached.version.Acquire().AttachDeletions(record.Deletions)
+			view := replica.View{State: state, Hot: hot, EvictedGenerations: record.EvictedGenerations}
 			view.HideUnverified(record.UnverifiedGenerations, record.DiffersFromBucket)
 			captures = append(captures, replica.Capture{
 				Checkpoint: replica.Checkpoint{
-					RangeID: state.Descriptor.ID, State: state, Applied: detached.Applied, Deduplication: detached.Deduplication, Entries: detached.entries,
+					RangeID: state.Descriptor.ID, State: state, Applied: detached.Applied,
+					Deduplication: detached.Deduplication, Entries: detached.entries,
 				},
 				View: view,
 			})

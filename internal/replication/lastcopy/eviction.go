@@ -225,5 +225,5 @@ func (d *Decision) coversTable(hot engine.Reference) bool {
 	if !d.judgedGenerations.CoversSpan(hot.Span, deletion.Number(max(hot.Generation, 1)-1)) {
 		return false
 	}
-	return len(d.damaged) == 0 || containsTables(d.keptTables, selectKeptTables([]engine.Reference{hot}, d.damaged, false))
+	return containsTables(d.keptTables, selectKeptTables([]engine.Reference{hot}, d.damaged, false))
 }

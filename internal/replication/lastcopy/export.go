@@ -78,8 +78,9 @@ func (k *Keeper) ExportReplica(holder Replica, mayHaveUploaded bool) error {
 	return k.ExportCapture(capture, mayHaveUploaded)
 }
 
-// ExportCapture exports the hot data, and ends with the log's tail, since the replica may not have learned of its commit.
-// If lost writes may have been uploaded and evicted, a later task adds those, since a snapshot must not wait for the bucket (I5).
+// ExportCapture exports the hot data, and ends with the log's tail, since the replica may not have learned of its
+// commit. If lost writes may have been uploaded and evicted, a later task adds those, since a snapshot must not wait
+// for the bucket (I5).
 func (k *Keeper) ExportCapture(capture *replica.Capture, mayHaveUploaded bool) error {
 	saved, view := &capture.Checkpoint, capture.View.IncludeUnverified()
 	baseName := formatExportName(saved)
@@ -110,7 +111,8 @@ func (k *Keeper) ExportCapture(capture *replica.Capture, mayHaveUploaded bool) e
 }
 
 func formatExportName(saved *replica.Checkpoint) string {
-	return path.Join(LostWritesDirectory, fmt.Sprintf("range-%d-%d-%d", saved.RangeID, saved.Applied.Term, saved.Applied.Index))
+	name := fmt.Sprintf("range-%d-%d-%d", saved.RangeID, saved.Applied.Term, saved.Applied.Index)
+	return path.Join(LostWritesDirectory, name)
 }
 
 // RefreshExportBytes returns the size of LostWritesDirectory, which counts against the disk limit.
@@ -206,15 +208,16 @@ func visitEntries(entries table.Iterator, visit writeVisitor) (err error) {
 // visitAppliedWrites omits the keys that tail deletes.
 func visitAppliedWrites(view *replica.View, tail *exportedTail, visit writeVisitor) error {
 	span := view.State.Descriptor.Span
-	merged := table.Merge(table.Forward, append(view.OpenMemtables(span, table.Forward), view.Hot.NewIterator(span, table.Forward))...)
+	merged := view.NewHotIterator(span, table.Forward)
 	return visitEntries(tail.hidden.Filter(merged, span, 0, table.Forward), visit)
 }
 
-// writeDeletions lists the range deletions of tail, which `tierkv batch write` cannot repeat. The state has no record of the
-// applied ones: its purges are wider, and include span recoveries, imports and deletions that the cluster has too.
+// writeDeletions lists the range deletions of tail, which `tierkv batch write` cannot repeat. The state has no record
+// of the applied ones: its purges are wider, and include span recoveries, imports and deletions that the cluster has
+// too.
 func writeDeletions(tail *exportedTail, output io.Writer) error {
 	for _, span := range tail.deletedSpans {
-		line := exportedSpan{StartHex: hex.EncodeToString([]byte(span.Start)), EndHex: hex.EncodeToString([]byte(span.End))}
+		line := exportedSpan{hex.EncodeToString([]byte(span.Start)), hex.EncodeToString([]byte(span.End))}
 		if err := json.NewEncoder(output).Encode(line); err != nil {
 			return err
 		}

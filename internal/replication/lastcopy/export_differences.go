@@ -28,7 +28,8 @@ type differenceWriter struct {
 	output     io.Writer
 	batch      []effect.Write
 	batchBytes int
-	// hasFailedRead is set once a get has had no result. All later writes then count as different, so that nothing waits (I5).
+	// hasFailedRead is set once a get has had no result. All later writes then count as different, so that nothing
+	// waits (I5).
 	hasFailedRead bool
 	lineCount     int
 }
@@ -38,7 +39,8 @@ func (k *Keeper) newDifferenceWriter(output io.Writer) *differenceWriter {
 }
 
 func (w *differenceWriter) addWrite(key, value []byte, isDelete bool) error {
-	w.batch, w.batchBytes = append(w.batch, effect.Write{Key: slices.Clone(key), Value: slices.Clone(value), IsDelete: isDelete}), w.batchBytes+len(key)+len(value)
+	w.batch = append(w.batch, effect.Write{Key: slices.Clone(key), Value: slices.Clone(value), IsDelete: isDelete})
+	w.batchBytes += len(key) + len(value)
 	if len(w.batch) < maxComparedWriteCount && w.batchBytes < maxComparedBytes {
 		return nil
 	}
@@ -58,7 +60,8 @@ func (w *differenceWriter) flushWrites() error {
 				isPresent[index] = write.IsDelete
 				return nil
 			}
-			isPresent[index] = response.Status == kv.StatusOK && !write.IsDelete && bytes.Equal(response.Value, write.Value)
+			hasValue := response.Status == kv.StatusOK && bytes.Equal(response.Value, write.Value)
+			isPresent[index] = hasValue && !write.IsDelete
 			return response.GetError()
 		}) != nil
 	}

@@ -39,7 +39,8 @@ type ColdSource struct {
 }
 
 type pendingExports struct {
-	// fileMutex keeps a repeated export from replacing a file while the task completes it. It is never held for the bucket.
+	// fileMutex keeps a repeated export from replacing a file while the task completes it. It is never held for the
+	// bucket.
 	fileMutex *sched.Mutex
 	// comparisonMutex lets one export of a merged range at a time use the free space.
 	comparisonMutex *sched.Mutex
@@ -110,7 +111,8 @@ func (k *Keeper) runExportTask() {
 			if err == nil {
 				break
 			}
-			k.Logger.Warn("cannot add the evicted writes to an export; retrying", "directory", LostWritesDirectory, "error", err)
+			k.Logger.Warn("cannot add the evicted writes to an export; retrying",
+				"directory", LostWritesDirectory, "error", err)
 			k.Scheduler.Sleep(delay)
 		}
 	}
@@ -161,13 +163,16 @@ func (k *Keeper) completePendingExports(source *ColdSource) error {
 				spans = append(spans, reference.Span)
 			}
 		}
-		err = k.completeExport(source, baseNames[index], manifests[index], keyspace.UserSpan.ListGaps(keyspace.UserSpan.ListGaps(spans)))
+		joinedSpans := keyspace.UserSpan.ListGaps(keyspace.UserSpan.ListGaps(spans))
+		err = k.completeExport(source, baseNames[index], manifests[index], joinedSpans)
 	}
 	return err
 }
 
 // completeExport puts the evicted writes of spans before the hot ones, so that a key's last line stays its newest.
-func (k *Keeper) completeExport(source *ColdSource, baseName string, evicted manifest.Manifest, spans []keyspace.Span) error {
+func (k *Keeper) completeExport(
+	source *ColdSource, baseName string, evicted manifest.Manifest, spans []keyspace.Span,
+) error {
 	var damage error
 	var isLocked bool
 	defer func() {
@@ -178,7 +183,8 @@ func (k *Keeper) completeExport(source *ColdSource, baseName string, evicted man
 	writeAll := func(output io.Writer) error {
 		differences := k.newDifferenceWriter(k.newLimitedWriter(output))
 		for _, span := range spans {
-			if err := visitEntries(source.OpenManifest(evicted.Clip(span)), differences.addWrite); objstore.IsDamage(err) {
+			err := visitEntries(source.OpenManifest(evicted.Clip(span)), differences.addWrite)
+			if objstore.IsDamage(err) {
 				damage = err
 			} else if err != nil {
 				return err

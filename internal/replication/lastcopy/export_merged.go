@@ -24,7 +24,8 @@ func (k *Keeper) ExportMergedReplica(holder Replica, isRemovalNext bool) error {
 		return nil
 	}
 	isUnverified := func(member keyspace.Replica) bool {
-		return member.NodeID != k.NodeID && member.Role != keyspace.RoleLearner && !k.Host.HasVerifiedDisk(member.NodeID)
+		isOtherVoter := member.NodeID != k.NodeID && member.Role != keyspace.RoleLearner
+		return isOtherVoter && !k.Host.HasVerifiedDisk(member.NodeID)
 	}
 	areVotersVerified := func() bool { return !slices.ContainsFunc(status.State.Descriptor.Replicas, isUnverified) }
 	// A node that has just started may not have exchanged heartbeats yet.
@@ -39,7 +40,8 @@ func (k *Keeper) ExportMergedReplica(holder Replica, isRemovalNext bool) error {
 	if err != nil {
 		k.exports.blockedCount.Add(1)
 		defer k.exports.blockedCount.Add(-1)
-		k.Logger.Warn("keeping the replica of a merged range, which may hold lost writes", "range", status.State.Descriptor.ID, "error", err)
+		k.Logger.Warn("keeping the replica of a merged range, which may hold lost writes",
+			"range", status.State.Descriptor.ID, "error", err)
 		k.Scheduler.Sleep(maxExportRetryDelay)
 	}
 	return err
@@ -91,7 +93,8 @@ func (k *Keeper) exportDifferences(holder Replica, isCompressed, mayUseReplicaSp
 	if errors.Is(err, errNoDifference) {
 		return nil
 	} else if err == nil {
-		k.Logger.Warn("exported the changed keys of a merged range, since a former voter has not excluded a rollback of its disk", "file", name)
+		k.Logger.Warn("exported the changed keys of a merged range, "+
+			"since a former voter has not excluded a rollback of its disk", "file", name)
 	}
 	return err
 }

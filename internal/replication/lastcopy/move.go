@@ -17,10 +17,12 @@ import (
 // A move that drops hot copies is an eviction, so the objects are checked first, and rebuilt if they are damaged (I15).
 
 var (
-	// getHeldGenerationsMethod returns the uploaded generations of a range that the callee's replica has usable copies of.
+	// getHeldGenerationsMethod returns the uploaded generations of a range that the callee's replica has usable copies
+	// of.
 	getHeldGenerationsMethod = kv.NewQuery[keyspace.RangeID, heldGenerations](
 		"node.get_held_generations", kv.ForNodes, kv.MetadataMemory)
-	// mustDelayRemovalMethod reports whether the callee has the last hot copies of an object that has not passed its check yet.
+	// mustDelayRemovalMethod reports whether the callee has the last hot copies of an object that has not passed its
+	// check yet.
 	mustDelayRemovalMethod = kv.NewQuery[removalCheck, bool](
 		"node.must_delay_removal", kv.ForNodes, kv.MetadataMemory)
 
@@ -58,7 +60,8 @@ func (k *Keeper) getHeldGenerations(rangeID keyspace.RangeID) (heldGenerations, 
 	if !isUsable {
 		return heldGenerations{}, nil
 	}
-	return heldGenerations{Evicted: status.Hot.EvictedGenerations, Uploaded: hotlist.GetUploadedGenerations(status.State)}, nil
+	uploaded := hotlist.GetUploadedGenerations(status.State)
+	return heldGenerations{Evicted: status.Hot.EvictedGenerations, Uploaded: uploaded}, nil
 }
 
 // findUsableCopies returns the status of the range's local replica if a rebuild may read its tables.
@@ -107,8 +110,11 @@ func (k *Keeper) CheckOutgoingCopies(joint *keyspace.Descriptor, remainingIDs []
 			continue
 		}
 		request := removalCheck{joint.ID, remainingIDs}
-		if mustDelay, _ := router.CallNode(k.Router, mustDelayRemovalMethod, member.NodeID, request, k.getDeadline(2*callTimeout)); mustDelay {
-			return kv.NewError(kv.StatusRetry, "node %d has the last hot copies of objects of range %d that are not checked or rebuilt yet; `tierkv status` names any that is damaged", member.NodeID, joint.ID)
+		deadline := k.getDeadline(2 * callTimeout)
+		mustDelay, _ := router.CallNode(k.Router, mustDelayRemovalMethod, member.NodeID, request, deadline)
+		if mustDelay {
+			return kv.NewError(kv.StatusRetry, "node %d has the last hot copies of objects of range %d that are "+
+				"not checked or rebuilt yet; `tierkv status` names any that is damaged", member.NodeID, joint.ID)
 		}
 	}
 	return nil

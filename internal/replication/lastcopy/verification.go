@@ -18,14 +18,16 @@ import (
 
 const (
 	verificationConcurrency = 16
-	// A failed comparison is repeated after a delay that doubles up to 2^maxVerificationBackoffShift maintenance intervals.
+	// A failed comparison is repeated after a delay that doubles up to 2^maxVerificationBackoffShift maintenance
+	// intervals.
 	maxVerificationBackoffShift = 5
 	// mismatchRetryDelay follows a comparison that has found a difference. An eviction may remove that.
 	mismatchRetryDelay = time.Hour
 )
 
 // hotVerification ends the replicas' UnverifiedGenerations. Tables that differ from the bucket stay hidden until they
-// are evicted. They are not dropped, since release 0.4 may have rebuilt the bucket's table from another replica's gap (I15).
+// are evicted. They are not dropped, since release 0.4 may have rebuilt the bucket's table from another replica's gap
+// (I15).
 type hotVerification struct {
 	compare func(nodeapi.View) error
 	// requestCount is zero while no task runs. It starts at 1, until compare is set.
@@ -69,7 +71,8 @@ func (k *Keeper) runVerification() {
 	}
 }
 
-// verifyDueReplicas reports whether any replica was unverified. It takes the leaders first, since only they serve reads.
+// verifyDueReplicas reports whether any replica was unverified. It takes the leaders first, since only they serve
+// reads.
 func (k *Keeper) verifyDueReplicas(attempts map[Replica]*verificationAttempts) bool {
 	var leaders, followers []Replica
 	var count, pendingCount, differingCount int64
@@ -113,11 +116,13 @@ func (k *Keeper) verifyDueReplicas(attempts map[Replica]*verificationAttempts) b
 		err := k.verifyHotTables(due[index])
 		attempt.isImpossible = errors.Is(err, nodeapi.ErrCannotCompare)
 		if errors.Is(err, nodeapi.ErrHotCopiesDiffer) {
-			k.Logger.Error("the replica's hot tables differ from the bucket, so reads skip them until they are evicted", "range", attempt.rangeID, "error", err)
+			k.Logger.Error("the replica's hot tables differ from the bucket, so reads skip them until they are evicted",
+				"range", attempt.rangeID, "error", err)
 			attempt.nextTime = k.getDeadline(mismatchRetryDelay)
 		} else if err != nil {
 			k.Logger.Debug("comparison of hot tables failed", "range", attempt.rangeID, "error", err)
-			attempt.nextTime = k.getDeadline(k.MaintenanceInterval << min(attempt.failureCount, maxVerificationBackoffShift))
+			shift := min(attempt.failureCount, maxVerificationBackoffShift)
+			attempt.nextTime = k.getDeadline(k.MaintenanceInterval << shift)
 			attempt.failureCount++
 		} else {
 			*attempt = verificationAttempts{rangeID: attempt.rangeID}

@@ -74,8 +74,8 @@ func (h lastCopyHost) StorePendingTables(view replica.View) (hot replicarecord.H
 	return hot, closeFile, err
 }
 
-// storeMemoryTables stores tables, in the bucket if the disk is full, and updates the first of references, which describe them.
-// The caller calls closeFile once a version holds them.
+// storeMemoryTables stores tables, in the bucket if the disk is full, and updates the first of references, which
+// describe them. The caller calls closeFile once a version holds them.
 func (m *Manager) storeMemoryTables(references []engine.Reference, tables [][]byte) (closeFile func(), err error) {
 	sources := slices.Clone(references[:min(len(tables), len(references))])
 	if len(sources) == 0 {
@@ -103,7 +103,9 @@ func (m *Manager) storeMemoryTables(references []engine.Reference, tables [][]by
 	return closeFile, err
 }
 
-func (h lastCopyHost) MoveTablesToOverflow(version *engine.Version, relocate func(replicarecord.TableCopies)) (bool, error) {
+func (h lastCopyHost) MoveTablesToOverflow(
+	version *engine.Version, relocate func(replicarecord.TableCopies),
+) (bool, error) {
 	var moves []tableMove
 	remainingBytes := h.getOverflowMoveSize()
 	for _, reference := range version.GetReferences() {

@@ -19,7 +19,8 @@ func (n *Node) exitAfterDecommission(m *member, isRestart bool) {
 	for waited := time.Duration(0); m.GetLastCopies().HasUncheckedCopies(); waited += copyPollInterval {
 		if waited%copyWarningInterval == 0 {
 			m.Logger.Warn("this node is decommissioned, but may hold the last copies of keys; keep its data directory "+
-				"until it exits, or see \"Last copies\" in docs/runbooks.md", "damaged_object", m.GetNodeLoad().UnrebuiltObject)
+				"until it exits, or see \"Last copies\" in docs/runbooks.md",
+				"damaged_object", m.GetNodeLoad().UnrebuiltObject)
 		}
 		scheduler.Sleep(copyPollInterval)
 	}

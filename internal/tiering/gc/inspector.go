@@ -22,9 +22,11 @@ const (
 	// presenceTimeout is how long a requested eviction waits for an answer.
 	presenceTimeout     = time.Second
 	presenceConcurrency = 16
-	// presenceLifetime, from the end of a request, lets the ranges of an object share it, and spaces the attempts to repair it.
+	// presenceLifetime, from the end of a request, lets the ranges of an object share it, and spaces the attempts to
+	// repair it.
 	presenceLifetime = 5 * time.Second
-	// repairPeriod follows a suspension. Objects may be missing then, so an eviction by disk pressure waits until they are found.
+	// repairPeriod follows a suspension. Objects may be missing then, so an eviction by disk pressure waits until they
+	// are found.
 	repairPeriod = 10 * time.Minute
 )
 
@@ -144,7 +146,9 @@ func (g *inspector) checkFoundObjects(
 				suspected = append(suspected, requiredObject{rebuildable: []*manifest.Reference{reference}})
 			}
 		}
-		object.rebuildable = slices.DeleteFunc(object.rebuildable, func(r *manifest.Reference) bool { return wasDamaged[r] })
+		object.rebuildable = slices.DeleteFunc(object.rebuildable, func(reference *manifest.Reference) bool {
+			return wasDamaged[reference]
+		})
 		if len(object.rebuildable) > 0 {
 			rebuildable = append(rebuildable, object)
 		}
