@@ -85,8 +85,9 @@ func TestEveryGETIsVerified(t *testing.T) {
 		"operations/backup": {1, "the command verifies the whole object that the chunks make"},
 	}, evadesVerifier)
 	requireAllowances(t, "Store.Get verifies nothing, so use objstore.ReadOnce or a Client", map[string]allowance{
-		"tiering":           {3, "these are gets of keys"},
-		"tiering/rangeread": {1, "this is a get of a key"},
+		"tiering":               {3, "these are gets of keys"},
+		"tiering/rangeread":     {1, "this is a get of a key"},
+		"operations/lostwrites": {1, "this is a get of a key"},
 	}, func(node ast.Node) bool { return isMethodCall(node, "Get", 4) })
 }
 
