@@ -292,6 +292,17 @@ func TestDeadSourceOrTargetBlocksNoRecoveryFromPowerLoss(t *testing.T) {
 	}
 }
 
+// The new leader commits the joint configuration, in which the rebooted voters abstain until the target has seen them.
+func TestKnownIssuePowerLossPromotesDeadTarget(t *testing.T) {
+	nodetest.RunKnownIssue(t, spareNodeOptions, "all three voters serve no reads", func(c *nodetest.Cluster, isTargetDead bool) bool {
+		s := newJointScenario(c)
+		s.cutPowerDuringMove(t, isTargetDead)
+		readValue(c)
+		c.Sleep(5 * time.Second)
+		return readValue(c) != "stale"
+	})
+}
+
 // The last votes do not show who led the term of the voter that missed an election.
 func TestKnownIssueVotersWaitForDeadLearner(t *testing.T) {
 	nodetest.RunKnownIssue(t, spareNodeOptions, "all three voters serve no reads", func(c *nodetest.Cluster, isElectionMissed bool) bool {
