@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	maxBatchRecordCount = 16 << 10
+	// Larger batches cost more CPU time and memory (journal/kafka-sink.md).
+	maxBatchRecordCount = 4 << 10
 	// maxBatchSize ends a batch early if its templates expand the records.
 	maxBatchSize = 4 << 20
 	// A batch keeps the memory of at most maxExcessFactor times its records, or times minRetainedWriteCount.

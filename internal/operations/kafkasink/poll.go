@@ -19,7 +19,7 @@ import (
 
 const (
 	// maxQueuedSize stops the polls. One poll can exceed it.
-	maxQueuedSize = 128 << 20
+	maxQueuedSize = 64 << 20
 	// franz-go buffers one fetch for each broker, and these limits count compressed bytes.
 	maxFetchSize, maxPartitionFetchSize = 1 << 20, 256 << 10
 	maxDecompressedBatchSize            = 128 << 20
