@@ -48,6 +48,27 @@ Scaling multiplies decimal digits, since 1.005 times 1000 is 1004.9999999999999 
 
 `--keep-open` needs no new stored field: the run clears its hash from the open record. Alone, that would have lost the refusal of repeats for all runs but the last, so that a script with `--allow-deleted-keys` that is started twice would revive keys. Each run therefore also stores a finished record of its own.
 
+## Checks
+
+The London and UCI samples import without a script, and London's 348,041 readings sum to the exact total in Wh. Three public NEM12 layouts import too: with records 400, without a header, and padded by a spreadsheet.
+Of 151 variants of two files, two kinds needed a change. Lines that end with only CR were refused. A blank meter column gave keys such as `m//20130101000000` with exit code 0, and is now an invalid row.
+
+## Speed
+
+3.5 million rows into `tierkv dev` with one node, all on two cores of a machine with a load of 45 to 90. The figures are CPU seconds of the command, lowest to highest of three alternating runs, or six for Parquet. The nodes took 2.8 to 5.8 s in either release. A file of 96 rows takes 0.05 to 0.07 s in every format.
+
+| Input | 0.5 | Now |
+|---|---|---|
+| Sorted Parquet | 3.0 to 3.6 | 3.2 to 4.1 |
+| CSV of keys and values | 3.1 to 3.4 | 3.7 to 3.9 |
+| JSON lines | 5.8 to 7.1 | 4.7 to 5.6 |
+| CSV with `time` and `number` | 7.0 to 8.9 | 3.6 to 5.9 |
+| CSV with a zone, `join`, a decimal comma and `scale` | | 7.0 to 7.3 |
+| NEM12 | | 5.9 to 6.7 |
+
+The runs differ by more than the releases do, except for templates with times. With the nodes' share, sorted Parquet ran at 360,000 to 530,000 rows/s per core, and 0.5 at 420,000 to 500,000, so the target of 500,000 needs an idle machine to judge.
+The worst input was a file of 200,000 meters for the four hours around the autumn change, with 17 s for 3.2 million rows, since a deferred row is built three times and sorted twice. The JSON library's check of a number took 15% of the command's time, and was replaced.
+
 ## Not built
 
 ZIP archives and workbooks are refused by name. Green Button XML, NEM13, EDIFACT, month names in other languages, and values from a file's preamble are not read.

@@ -16,3 +16,5 @@ Imported rows become the oldest run, so a load never looks at the stored keys. T
 Each call starts where the last ended, so a row counts once whatever splits meanwhile. A resumed run also compares the parts that it need not load, and reports them as existing.
 
 The leader merges the rows with the stored entries, and stops when those end, so an empty span decodes no block. One day's rows among years of history would read all of that history. Above 128 cold entries for each row, it therefore searches for each key, which the filters mostly answer.
+
+With 3.5 million cold rows on one node, one run each: adding 9,600 rows among them took the nodes 0.05 s of CPU, and 0.03 s with 0.5. Importing all rows again took 3.8 s, against 2.2 s.

@@ -234,6 +234,9 @@ func foldName(buffer *[]byte, name []byte) []byte {
 
 // compareWithHeader reports whether the record has only the header's names, in any letter case, and whether in their order.
 func (r *csvReader) compareWithHeader() (isHeader, hasSameOrder bool) {
+	if r.nameSet == nil {
+		return false, false
+	}
 	hasSameOrder = true
 	for index, field := range r.parser.fields {
 		name := foldName(&r.folded, field)
