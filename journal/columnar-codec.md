@@ -9,7 +9,8 @@ With zstd, a real reading takes 9 to 23 bytes, and far more in small runs, which
 - A timestamp is one number, so that a key's time predicts the value's. A cumulative prediction removes a register that sums a measurement.
 - A prefix code of bit lengths covers uniform values, heavy tails and 64-bit outliers with one decoder.
 - A literal belongs to the column after it, so optional fields add templates but no columns.
-- The comparison with zstd is exact, and stops once the zstd blocks so far are larger.
+- The comparison with zstd is exact, and stops once the zstd blocks so far are larger. It still took 16% of an upload of real JSON readings, so up to seven blocks that shrink as much as the last winner skip it.
+  In alternating runs on a busy Xeon, that took an upload from 2,768 to 2,564 ns per row for UCI JSON, from 1,661 to 1,589 for London JSON and from 2,270 to 1,976 for UCI protobuf, at equal bytes. The core's speed changed too much in two other pairs.
 - Failed trials back off, to one in 256, separately for each size class of text and of binary values.
 
 ## Results

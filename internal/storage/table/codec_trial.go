@@ -24,6 +24,8 @@ const (
 	minAlignedSeriesLength = 384
 	// After n failed trials in sequence, 4^(n-1)-1 times their input is written without one, up to maxFailureCount.
 	maxFailureCount = 5
+	// After a successful trial, this many columnar blocks that shrink as much skip the comparison with zstd.
+	maxUncomparedCount = 7
 )
 
 // valueClass holds the outcome of recent trials for similar values, so that incompressible values skip most trials
@@ -32,7 +34,9 @@ type valueClass struct {
 	failureCount, skipBytes int
 	// prefersZstd is set if zstd has gained enough over CompressionFast to replace it.
 	prefersZstd bool
-	packed      packedTrial
+	// sizeRatio is the stored size for 65,536 bytes of input in the last successful trial.
+	uncomparedCount, sizeRatio int
+	packed                     packedTrial
 }
 
 // codecTrial holds the staged entries and the scratch space of a trial. Its classes outlast a table.
@@ -133,7 +137,7 @@ func (w *Writer) writeColumnarBlocks(first, end int) int {
 	}
 	w.yieldIfSet()
 	w.stored = appendColumnarBlock(w.stored[:0], trial.encoded)
-	if minZstdBytes := len(w.stored) * 100 / maxColumnarPercent; w.measureRowBlocks(&rows, CompressionZstd, minZstdBytes) < minZstdBytes {
+	if !w.isColumnarPreferred(&rows) {
 		return first
 	}
 	if middle := (first + end) / 2; len(w.stored) > maxColumnarStoredSize && middle > first {
@@ -156,6 +160,23 @@ func (w *Writer) writeColumnarBlocks(first, end int) int {
 	w.writeStoredBlock()
 	w.yieldIfSet()
 	return end
+}
+
+// isColumnarPreferred compares w.stored, the columnar form of rows, with zstd blocks.
+func (w *Writer) isColumnarPreferred(rows *columnar.Rows) bool {
+	class, first, last := w.class, &rows.Entries[0], &rows.Entries[len(rows.Entries)-1]
+	sizeRatio := len(w.stored) << 16 / int(1+last.KeyEnd-first.KeyStart+last.ValueEnd-first.ValueStart)
+	if class.uncomparedCount > 0 && isSimilarSize(sizeRatio, class.sizeRatio) {
+		class.uncomparedCount--
+		return true
+	}
+	minZstdBytes := len(w.stored) * 100 / maxColumnarPercent
+	if w.measureRowBlocks(rows, CompressionZstd, minZstdBytes) < minZstdBytes {
+		class.uncomparedCount = 0
+		return false
+	}
+	class.uncomparedCount, class.sizeRatio = maxUncomparedCount, sizeRatio
+	return true
 }
 
 // measureRowBlocks returns the stored size of rows as row blocks, or of as many of those as it takes to reach limitBytes.
