@@ -328,3 +328,13 @@ func TestReclaimKeepsUpWithSlowCalls(t *testing.T) {
 		}
 	})
 }
+
+func TestLastReleaseThroughAShortenedVersionFreesAllTables(t *testing.T) {
+	runWithStore(t, func(store *Store, disk *vfs.Memory) {
+		version := writeFile(t, store, createEntries(100, 1))[0]
+		shortened := version.Acquire().OmitOldest(1)
+		version.Release()
+		shortened.Release()
+		requireAllocatedBytes(t, store, disk, 0)
+	})
+}

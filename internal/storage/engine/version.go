@@ -90,7 +90,7 @@ func (v *Version) Acquire() *Version {
 func (v *Version) Release() {
 	switch count := v.original.referenceCount.Add(-1); {
 	case count == 0:
-		v.store.releaseTables(v.tables)
+		v.store.releaseTables(v.original.tables)
 	case count < 0:
 		panic("Release of a released Version")
 	}
