@@ -78,10 +78,11 @@ type Decision struct {
 
 // JudgeEvictions returns the decision on each eviction. It blocks as an Inspector does.
 func (k *Keeper) JudgeEvictions(cause Cause, evictions []Eviction) []Decision {
-	for index := range evictions {
-		eviction := &evictions[index]
-		for _, reference := range k.listSnapshotDamage(eviction.Span) {
-			eviction.Cold.Runs = append(slices.Clip(eviction.Cold.Runs), manifest.Run{reference})
+	for _, reference := range k.listSnapshotDamage(keyspace.UserSpan) {
+		for index := range evictions {
+			if eviction := &evictions[index]; eviction.Span.Overlaps(reference.Span) {
+				eviction.Cold.Runs = append(slices.Clip(eviction.Cold.Runs), manifest.Run{reference}.Clip(eviction.Span))
+			}
 		}
 	}
 	return k.judgeEvictions(cause, evictions)
@@ -224,6 +225,9 @@ func (d *Decision) coversTable(hot engine.Reference) bool {
 	}
 	if !d.judgedGenerations.CoversSpan(hot.Span, deletion.Number(max(hot.Generation, 1)-1)) {
 		return false
+	}
+	if len(d.damaged) == 0 {
+		return true
 	}
 	return containsTables(d.keptTables, selectKeptTables([]engine.Reference{hot}, d.damaged, false))
 }

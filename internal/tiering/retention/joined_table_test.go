@@ -1,12 +1,19 @@
 package retention_test
 
 import (
+	"fmt"
 	"log/slog"
+	"math/rand/v2"
+	"path"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/platform/vfs"
+	"github.com/curlew-grid/tierkv/internal/replication/lastcopy"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/storage/deletion"
 )
@@ -66,4 +73,30 @@ func TestKnownIssueOldJoinedTableIsNotRebuiltAfterExpiry(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDiskPressureExportsOldJoinedTableThatIsNotRebuilt(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{LogLevel: slog.LevelError + 1}, func(c *nodetest.Cluster) {
+		if loseJoinedTable(c, true, func() { c.PutValue("later", "z"); c.TierAll() }) != 1 {
+			t.Fatal("the table is rebuilt, expected a lost object")
+		}
+		member := c.Nodes[0]
+		c.KillNode(member)
+		member.DiskLimit = 8 << 20
+		c.StartNode(member)
+		value, random := make([]byte, 512<<10), rand.NewChaCha8([32]byte{})
+		for index := range 24 {
+			_, _ = random.Read(value)
+			c.PutValue(string(value), fmt.Sprint("zz/", index))
+			c.TierAll()
+			c.Sleep(time.Second)
+		}
+		c.Sleep(time.Minute)
+		names, err := member.Disk.ListDirectory(lastcopy.LostWritesDirectory)
+		c.RequireNoError(err)
+		lines, err := vfs.ReadFile(member.Disk, path.Join(lastcopy.LostWritesDirectory, names[0]))
+		if expected := fmt.Sprintf(`{"key_hex":"%x","value_hex":"%x"`, "a", "new"); err != nil || !strings.Contains(string(lines), expected) {
+			t.Errorf("the export is %.300q (error: %v), expected %s", lines, err, expected)
+		}
+	})
 }
