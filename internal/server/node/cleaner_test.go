@@ -32,8 +32,17 @@ func truncateFile(disk vfs.FS, name string) error {
 
 // overwriteLastSector leaves the size and the first sector, which the periodic check reads.
 func overwriteLastSector(disk vfs.FS, name string) error {
+	return overwriteSector(disk, name, func(size int) int { return (size - 1) / vfs.SectorSize * vfs.SectorSize })
+}
+
+// overwriteLastFullBlock outlasts later groups of the WAL, which write a partial block again.
+func overwriteLastFullBlock(disk vfs.FS, name string) error {
+	return overwriteSector(disk, name, func(size int) int { return size/vfs.BlockSize*vfs.BlockSize - vfs.SectorSize })
+}
+
+func overwriteSector(disk vfs.FS, name string, getOffset func(size int) int) error {
 	data, err := vfs.ReadFile(disk, name)
-	offset := (len(bytes.TrimRight(data, "\x00")) - 1) / vfs.SectorSize * vfs.SectorSize
+	offset := getOffset(len(bytes.TrimRight(data, "\x00")))
 	if err != nil || offset <= 0 {
 		return err
 	}
@@ -84,6 +93,7 @@ func TestRunningNodesSurviveLogCleaner(t *testing.T) {
 		{name: "truncated WAL", prefix: "wal/", clean: truncateFile},
 		{name: "truncated WAL before shutdown", prefix: "wal/", clean: truncateFile, isShutDownAtOnce: true},
 		{name: "overwritten WAL before shutdown", prefix: "wal/", clean: overwriteLastSector, isShutDownAtOnce: true},
+		{name: "overwritten WAL block before shutdown", prefix: "wal/", clean: overwriteLastFullBlock, isShutDownAtOnce: true},
 		{name: "overwritten checkpoints before shutdown", prefix: "checkpoints/", clean: overwriteLastSector, isShutDownAtOnce: true},
 		{name: "truncated checkpoints before shutdown", prefix: "checkpoints/", suffix: ".log", clean: truncateFile, isShutDownAtOnce: true},
 		{name: "deleted tables", prefix: "tables/", clean: vfs.FS.Remove},
@@ -365,7 +375,7 @@ func TestVerifyFindsAndReplacesOverwrittenLog(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
 		c.PutValue("value", "a", "b")
 		c.Sleep(time.Second)
-		cleanFiles(c, "wal/", ".log", overwriteLastSector)
+		cleanFiles(c, "wal/", ".log", overwriteLastFullBlock)
 		problems := c.FindProblems()
 		if len(problems) != len(c.Nodes) || problems[0].Kind != verify.ProblemLog {
 			t.Errorf("the problems are %v, expected a damaged log on each node", problems)
