@@ -124,7 +124,7 @@ func TestSecondRunIsRefusedWithSafeAdvice(t *testing.T) {
 		f.RequireNoError(err)
 		f.RequireNoError(f.getClient().RunImport(f.options, importapi.NewMemoryInput(3, nil, 1)))
 		f.options = prepared
-		f.requireRefusal("pass all files to one `import run`")
+		f.requireRefusal("add --keep-open to each `import run` but the last")
 	})
 }
 
