@@ -10,7 +10,7 @@ The tutorial's history value has no version, so a correction is right only if it
 |---|---|---|
 | A failed write is retried after a later one has succeeded | With a `Writer`, repeat everything from the first failure. Or divide a batch into rounds of commuting writes, and retry within a round. | Rounds. They repeat nothing that succeeded, and the division is a pure function, which a property test compares with one record at a time. |
 | An attempt with an unknown outcome arrives late | Wait out the 10 s of deduplication. Or send the deadline, which leaders already enforce for forwarded writes. | The deadline (`IsDeadlineEnforced`). It needs no new format. |
-| A paused sink continues after its partition has moved | Require a version in every value, which refuses the tutorial's layout. Check a lease before each write, which a pause between the check and the send defeats. Repair afterwards, which a kill defeats. Or end each deadline within the lease. | The last. The lease is nine tenths of the session timeout, from the sending of a heartbeat that got no error. |
+| A paused sink continues after its partition has moved | Require a version in every value, which refuses the tutorial's layout. Check a lease before each write, which a pause between the check and the send defeats. Repair afterwards, which a kill defeats. Or end each deadline within the lease. | The last. The lease is nine tenths of the session timeout, from the sending of a heartbeat that got no error, and [of a commit](bugs/kafka-lease-trusts-heartbeats.md). |
 
 A `Writer` renews its deadlines and has no absolute one, so the sink submits to the router itself. `REBALANCE_IN_PROGRESS` does not renew the lease: a member whose joins are lost is removed at the rebalance timeout although its heartbeats are answered.
 The lease depends on clock rates. A suspended virtual machine whose monotonic clock stops defeats it, and so does an administrator's removal of a member. Versions in the values hold even then.
@@ -24,7 +24,7 @@ So the sink reads each key whose last and highest put was skipped, and swaps the
 
 ## What is a bad record
 
-Only what fails before it is sent. The store's "invalid" mostly means a missing key group, and would send a whole topic to the dead letters, so it stops the sink. Every status that `classifyStatus` does not list pauses it. Records that retention has deleted also stop it, although that lets more expire, because skipping them would be a silent loss.
+Only what fails before it is sent, which [includes the key group rules](bugs/kafka-record-outside-key-group.md). The store's "invalid" then means that a rule has changed, and stops the sink. Every status that `classifyStatus` does not list pauses it. Records that retention has deleted also stop it, although that lets more expire, because skipping them would be a silent loss.
 
 ## Assumptions checked against franz-go 1.22.6
 

@@ -75,7 +75,7 @@ func describeTopic(t *testing.T, config Config) error {
 	testcheck.RequireNoError(t, err)
 	client, err := dialer.NewAdminClient()
 	testcheck.RequireNoError(t, err)
-	_, err = CountPartitions(t.Context(), client, "reports")
+	_, err = DescribeTopic(t.Context(), client, "reports")
 	client.Close()
 	log.mutex.Lock()
 	defer log.mutex.Unlock()

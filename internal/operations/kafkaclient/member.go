@@ -20,6 +20,9 @@ const leaveTimeout = 5 * time.Second
 // this one has released them. A heartbeat that is answered without an error restarts the session timeout, and shows
 // that no rebalance had begun, whose timeout is longer. franz-go does not report its heartbeats, so Member sends
 // its own.
+//
+// A heartbeat alone proves too little: a broker that is cut off from its cluster still answers as the coordinator, and
+// one that is loading the group answers any member without an error. So the sink also needs a commit.
 type Member struct {
 	*kgo.Client
 	group          string
@@ -78,10 +81,12 @@ func (m *Member) RenewLease(ctx context.Context) {
 		m.renewalErr = err
 		return
 	}
-	// A tenth is left for the difference between the rates of the clocks.
-	m.leaseEnd = sendTime.Add(m.sessionTimeout - m.sessionTimeout/10)
+	m.leaseEnd = sendTime.Add(m.GetLeaseDuration())
 	m.renewalErr = errors.New("no heartbeat was answered in time")
 }
+
+// GetLeaseDuration leaves a tenth of the session timeout for the difference between the rates of the clocks.
+func (m *Member) GetLeaseDuration() time.Duration { return m.sessionTimeout - m.sessionTimeout/10 }
 
 // GetLeaseEnd fails if the lease has ended.
 func (m *Member) GetLeaseEnd() (time.Time, error) {

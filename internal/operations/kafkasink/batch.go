@@ -37,6 +37,8 @@ type batch struct {
 	// lastUses has the index in keyUses of the last use of each key's hash.
 	lastUses map[uint64]int32
 
+	// checkRequest, unless it is nil, returns the cause if a request makes its record bad.
+	checkRequest func(*kv.Request) error
 	badRecords   []badRecord
 	ignoredCount int
 }
@@ -91,7 +93,9 @@ func (b *batch) loadRecords(records []*kgo.Record, stopsAtBadRecord bool) (recor
 func (b *batch) reset(recordCount int) {
 	// Otherwise each of many partitions could keep the memory of a full batch for a few records.
 	if cap(b.writes) > maxExcessFactor*max(recordCount, minRetainedWriteCount) {
+		checkRequest := b.checkRequest
 		*b = *newBatch(b.renderer.mapping)
+		b.checkRequest = checkRequest
 	}
 	b.buffer = b.buffer[:0]
 	b.writes = slices.Grow(b.writes[:0], recordCount)
@@ -118,9 +122,14 @@ func (b *batch) addRecord(record *kgo.Record) error {
 	if err != nil {
 		return err
 	}
-	b.writes = b.writes[:len(b.writes)+1]
-	write := &b.writes[len(b.writes)-1]
+	write := &b.writes[:len(b.writes)+1][len(b.writes)]
 	*write = recordWrite{operation: router.Operation{Request: request}}
+	if b.checkRequest != nil {
+		if err := b.checkRequest(&write.operation.Request); err != nil {
+			return err
+		}
+	}
+	b.writes = b.writes[:len(b.writes)+1]
 	b.assignRound(write)
 	return nil
 }

@@ -30,21 +30,58 @@ func (s *Sink) listPartitions() map[partitionID]*partition {
 func (s *Sink) commitPeriodically(ctx context.Context) {
 	for ctx.Err() == nil {
 		kafkaclient.Sleep(ctx, commitInterval)
-		s.commitMutex.Lock()
-		err := s.commitOffsets(ctx, s.listPartitions())
-		s.commitMutex.Unlock()
-		if kafkaclient.IsFatal(err) {
-			s.stop(err)
-		}
+		_ = s.commitAllPartitions(ctx) // getLeaseEnd reports a lasting failure.
 	}
+}
+
+// commitAllPartitions stops the sink at a fatal error.
+func (s *Sink) commitAllPartitions(ctx context.Context) error {
+	s.commitMutex.Lock()
+	err := s.commitOffsets(ctx, s.listPartitions())
+	s.commitMutex.Unlock()
+	err = s.explainUnknownTopicID(ctx, err)
+	if kafkaclient.IsFatal(err) {
+		s.stop(err)
+	}
+	return err
+}
+
+// getLeaseEnd returns a time before which no partition passes to another member, unless the sink releases it.
+//
+// That needs the member's lease and a recent commit. Unlike a heartbeat, a commit succeeds only for a current member,
+// and only once the coordinator has replicated it. So a later coordinator starts its session timeout after that.
+func (s *Sink) getLeaseEnd() (time.Time, error) {
+	heartbeatEnd, err := s.member.GetLeaseEnd()
+	if err != nil {
+		return time.Time{}, err
+	}
+	if time.Until(s.getCommitLeaseEnd()) < s.member.GetLeaseDuration()/2 {
+		_, err, _ = s.leaseRenewals.Do("", func() (any, error) { return nil, s.commitAllPartitions(context.Background()) })
+	}
+	commitEnd := s.getCommitLeaseEnd()
+	switch {
+	case !time.Now().Before(commitEnd):
+		return time.Time{}, fmt.Errorf("the membership of the Kafka group %q is not confirmed by a commit: %w",
+			s.dialer.GetGroup(), cmp.Or(err, context.DeadlineExceeded))
+	case commitEnd.Before(heartbeatEnd):
+		return commitEnd, nil
+	}
+	return heartbeatEnd, nil
+}
+
+func (s *Sink) getCommitLeaseEnd() time.Time {
+	if commitTime := s.commitTime.Load(); commitTime != nil {
+		return commitTime.Add(s.member.GetLeaseDuration())
+	}
+	return time.Time{}
 }
 
 // commitOffsets requires commitMutex. A failure only makes a later commit or the next owner do more.
 func (s *Sink) commitOffsets(ctx context.Context, partitions map[partitionID]*partition) error {
 	offsets := map[string]map[int32]kgo.EpochOffset{}
 	for id, p := range partitions {
-		offset, isUncommitted := p.getUncommittedOffset()
-		if !isUncommitted {
+		offset, isDue := p.getDueOffset()
+		if !isDue {
 			continue
 		}
 		if offsets[id.topic] == nil {
@@ -58,7 +95,8 @@ func (s *Sink) commitOffsets(ctx context.Context, partitions map[partitionID]*pa
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
 	var commitErr error
-	s.member.CommitOffsetsSync(ctx, offsets,
+	startTime := time.Now()
+	s.member.CommitOffsetsSync(kgo.PreCommitFnContext(ctx, s.labelCommit), offsets,
 		func(_ *kgo.Client, _ *kmsg.OffsetCommitRequest, response *kmsg.OffsetCommitResponse, err error) {
 			commitErr = findCommitError(response, err)
 		})
@@ -66,6 +104,7 @@ func (s *Sink) commitOffsets(ctx context.Context, partitions map[partitionID]*pa
 		s.metrics.commitFailures.Inc()
 		return fmt.Errorf("commit the offsets: %w", commitErr)
 	}
+	s.commitTime.Store(&startTime)
 	for topic, topicOffsets := range offsets {
 		for index, offset := range topicOffsets {
 			partitions[partitionID{topic, index}].setCommittedOffset(offset)

@@ -14,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"github.com/curlew-grid/tierkv/internal/base/keygroup"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/kafkatest"
@@ -110,8 +111,9 @@ type testSystem struct {
 	// sessionTimeout is that of the sinks that start later, or zero for the default.
 	sessionTimeout time.Duration
 
-	mutex sync.Mutex
-	rows  storeModel
+	mutex     sync.Mutex
+	rows      storeModel
+	keyGroups keygroup.Rules
 	// intercept, unless nil, returns true if it has taken the call, and will complete it.
 	intercept func(call *kv.Call) (isTaken bool)
 }
@@ -119,6 +121,7 @@ type testSystem struct {
 func startSystem(t *testing.T) *testSystem {
 	t.Parallel()
 	s := &testSystem{t: t, nodes: rpctest.StartCluster(t), rows: storeModel{}}
+	s.setKeyGroups(keygroup.Rule{Prefix: "m/", ComponentCount: 2})
 	s.kafka = kafkatest.StartCluster(t,
 		kfake.SeedTopics(testPartitionCount, reportTopic), kfake.SeedTopics(1, deadLetterTopic))
 	s.nodes.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
@@ -141,7 +144,23 @@ func (s *testSystem) applyCall(call *kv.Call) {
 		call.Complete(kv.Response{Status: kv.StatusRetry})
 		return
 	}
+	if err := checkKeyGroup(s.keyGroups, &call.Request); err != nil {
+		call.Complete(kv.Response{Status: kv.StatusInvalid, Message: err.Error()})
+		return
+	}
 	call.Complete(s.rows.applyRequest(&call.Request))
+}
+
+func (s *testSystem) setKeyGroups(rules ...keygroup.Rule) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.keyGroups = rules
+}
+
+func (s *testSystem) getKeyGroups() keygroup.Rules {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.keyGroups
 }
 
 func (s *testSystem) setInterceptor(intercept func(*kv.Call) bool) {
@@ -218,6 +237,7 @@ func (s *testSystem) startSink(config Config, adjustments ...func(*Sink)) *runni
 	requireNoError(s.t, err)
 	sink.attemptTimeout = 300 * time.Millisecond
 	sink.stopGracePeriod = 100 * time.Millisecond
+	sink.readKeyGroups = func([]byte) (keygroup.Rules, error) { return s.getKeyGroups(), nil }
 	for _, adjust := range adjustments {
 		adjust(sink)
 	}

@@ -31,7 +31,7 @@ type partition struct {
 	mutex      sync.Mutex
 	queue      []*kgo.Record
 	isStopping bool
-	// Every record before storedOffset is in the store or in the dead-letter topic. It is zero before the first one.
+	// Every record before storedOffset is in the store or in the dead-letter topic.
 	storedOffset, committedOffset kgo.EpochOffset
 	// endOffset is the high watermark of the last fetch.
 	endOffset int64
@@ -59,13 +59,15 @@ func signalChange(changed chan<- struct{}) {
 	}
 }
 
-func (s *Sink) startPartition() *partition {
+// startPartition commits the offset of firstRecord too, so that a later owner notices if Kafka deletes that record.
+func (s *Sink) startPartition(firstRecord *kgo.Record) *partition {
 	ctx, cancel := context.WithCancel(context.Background())
 	p := &partition{hasWork: make(chan struct{}, 1), interrupt: cancel, finished: make(chan struct{})}
+	p.storedOffset = kgo.EpochOffset{Epoch: firstRecord.LeaderEpoch, Offset: firstRecord.Offset}
 	go func() {
 		defer close(p.finished)
-		for records := p.waitForRecords(); records != nil; records = p.waitForRecords() {
-			err := s.storeRecords(ctx, p, records)
+		for p.waitForRecords() {
+			err := s.storeRecords(ctx, p)
 			if err == nil {
 				continue
 			}
@@ -86,28 +88,41 @@ func (p *partition) addRecords(fetched *kgo.FetchPartition) {
 	signalChange(p.hasWork)
 }
 
-// waitForRecords returns the queue, from which it removes nothing, or nil once the partition is stopping.
-func (p *partition) waitForRecords() []*kgo.Record {
+// waitForRecords returns false once the partition is stopping.
+func (p *partition) waitForRecords() bool {
 	for {
 		p.mutex.Lock()
 		records, isStopping := p.queue, p.isStopping
 		p.mutex.Unlock()
 		if isStopping {
-			return nil
+			return false
 		}
 		if len(records) > 0 {
-			return records
+			return true
 		}
 		<-p.hasWork
 	}
 }
 
-// storeRecords stores one batch from the start of records, and then lets its offsets be committed.
-func (s *Sink) storeRecords(ctx context.Context, p *partition, records []*kgo.Record) error {
+func (p *partition) getQueue() []*kgo.Record {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.queue
+}
+
+// storeRecords stores one batch from the start of the queue, and then lets its offsets be committed.
+func (s *Sink) storeRecords(ctx context.Context, p *partition) error {
 	b := s.batches.Get().(*batch)
 	defer s.batches.Put(b)
 	stopsAtBadRecord := s.config.DeadLetterTopic == ""
-	recordCount := b.loadRecords(records, stopsAtBadRecord)
+	var recordCount int
+	err := s.health.RetryStep(ctx, isFatalLoadError, func() (err error) {
+		recordCount, err = s.loadBatch(b, p.getQueue(), stopsAtBadRecord)
+		return err
+	})
+	if err != nil {
+		return err
+	}
 	if err := s.storeBatch(ctx, b); err != nil {
 		return err
 	}
@@ -151,11 +166,11 @@ func (p *partition) beginStop(gracePeriod time.Duration) {
 	time.AfterFunc(gracePeriod, p.interrupt)
 }
 
-// getUncommittedOffset returns false if there is nothing to commit.
-func (p *partition) getUncommittedOffset() (kgo.EpochOffset, bool) {
+// getDueOffset returns false if there is nothing to commit. Queued records need commits for their lease.
+func (p *partition) getDueOffset() (kgo.EpochOffset, bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.storedOffset, p.storedOffset != p.committedOffset
+	return p.storedOffset, p.storedOffset != p.committedOffset || len(p.queue) > 0
 }
 
 func (p *partition) setCommittedOffset(offset kgo.EpochOffset) {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
-	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/curlew-grid/tierkv/internal/operations/kafkaclient"
 )
@@ -25,6 +24,8 @@ const (
 	maxDecompressedBatchSize            = 128 << 20
 	// maxFetchWait also delays the first fetch of a newly assigned partition.
 	maxFetchWait = 500 * time.Millisecond
+	// minMetadataAge is the delay of each retry of a failed fetch, for which franz-go's default is 5 s.
+	minMetadataAge = 500 * time.Millisecond
 	// pollTimeout ends the pause that a failed poll has begun, if the topics are idle.
 	pollTimeout = 5 * time.Second
 )
@@ -35,8 +36,10 @@ func (s *Sink) listConsumerOptions() []kgo.Opt {
 			s.releasePartitions(func(id partitionID) bool { return slices.Contains(released[id.topic], id.index) }, isOwner)
 		}
 	}
+	offsets := &offsetChecker{sink: s}
 	return []kgo.Opt{
-		kgo.ConsumeTopics(s.config.Topics...), kgo.OnOffsetsFetched(checkFetchedOffsets),
+		kgo.ConsumeTopics(s.config.Topics...), kgo.MetadataMinAge(minMetadataAge),
+		kgo.OnOffsetsFetched(offsets.checkFetchedOffsets), kgo.AdjustFetchOffsetsFn(offsets.resetForeignOffsets),
 		// No partition is revoked between a poll and the queueing of its records.
 		kgo.BlockRebalanceOnPoll(), kgo.OnPartitionsRevoked(newReleaser(true)), kgo.OnPartitionsLost(newReleaser(false)),
 		// The default would skip in silence the records that retention has deleted. Without AtStart, a new
@@ -47,17 +50,6 @@ func (s *Sink) listConsumerOptions() []kgo.Opt {
 		kgo.FetchMaxBytes(maxFetchSize), kgo.FetchMaxPartitionBytes(maxPartitionFetchSize), kgo.FetchMaxWait(maxFetchWait),
 		kgo.MaxDecompressBatchBytes(maxDecompressedBatchSize), kgo.ProducerBatchMaxBytes(maxDeadLetterSize),
 	}
-}
-
-// checkFetchedOffsets makes the member join again if it has not got the offset of each of its partitions.
-// franz-go would leave such a partition unread until the next rebalance.
-func checkFetchedOffsets(_ context.Context, _ *kgo.Client, response *kmsg.OffsetFetchResponse) (err error) {
-	for _, topic := range response.Topics {
-		for _, partition := range topic.Partitions {
-			err = cmp.Or(err, kerr.ErrorForCode(partition.ErrorCode))
-		}
-	}
-	return err
 }
 
 // pollRecords queues one poll's records, also if it returns an error. It does not block a rebalance while it waits,
@@ -73,10 +65,10 @@ func (s *Sink) pollRecords(ctx context.Context) error {
 	pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	fetches := s.member.PollRecords(pollContext, maxBatchRecordCount)
-	defer s.member.AllowRebalance()
 	if fetches.NumRecords() > 0 {
 		s.queueRecords(ctx, fetches)
 	}
+	s.member.AllowRebalance()
 	var errs []error
 	for _, failure := range fetches.Errors() {
 		errs = append(errs, s.describeFetchError(failure))
@@ -84,7 +76,7 @@ func (s *Sink) pollRecords(ctx context.Context) error {
 	if index := slices.IndexFunc(errs, isFatalFetchError); index >= 0 {
 		return errs[index]
 	}
-	return cmp.Or(errs...)
+	return s.explainUnknownTopicID(ctx, cmp.Or(errs...))
 }
 
 func (s *Sink) queueRecords(ctx context.Context, fetches kgo.Fetches) {
@@ -100,7 +92,7 @@ func (s *Sink) queueRecords(ctx context.Context, fetches kgo.Fetches) {
 		}
 		id := partitionID{fetched.Topic, fetched.Partition}
 		if s.partitions[id] == nil {
-			s.partitions[id] = s.startPartition()
+			s.partitions[id] = s.startPartition(fetched.Records[0])
 		}
 		s.queuedSize.Add(sumRecordSizes(fetched.Records))
 		s.partitions[id].addRecords(&fetched.FetchPartition)

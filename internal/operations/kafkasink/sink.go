@@ -4,7 +4,7 @@
 //
 //  1. An offset is committed only after every record before it is in the store or in the dead-letter topic.
 //  2. The writes of a partition to one key take effect in the order of their offsets, or commute (see batch).
-//  3. No write takes effect after its partition has passed to another member (see attemptOperations).
+//  3. No write takes effect after its partition has passed to another member (see getLeaseEnd).
 //
 // A new owner repeats the records after the committed offset, in order, so each key ends with the same value.
 package kafkasink
@@ -12,14 +12,16 @@ package kafkasink
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
+	"github.com/curlew-grid/tierkv/internal/base/keygroup"
+	"github.com/curlew-grid/tierkv/internal/operations/grouping"
 	"github.com/curlew-grid/tierkv/internal/operations/kafkaclient"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
@@ -40,6 +42,15 @@ type Sink struct {
 	router *router.Router
 	member *kafkaclient.Member
 	stop   context.CancelCauseFunc
+	// topicIDs has the IDs of config.Topics at the start.
+	topicIDs map[string][16]byte
+
+	// readKeyGroups returns the rules of the leader of key. Tests replace it.
+	readKeyGroups func(key []byte) (keygroup.Rules, error)
+	keyGroups     keyGroupCache
+	// commitTime is the start of the last commit that succeeded, or nil.
+	commitTime    atomic.Pointer[time.Time]
+	leaseRenewals singleflight.Group
 
 	queuedSize     atomic.Int64
 	hasFreedSize   chan struct{}
@@ -70,6 +81,9 @@ func NewSink(
 		partitions: map[partitionID]*partition{},
 	}
 	s.batches.New = func() any { return newBatch(mapping) }
+	s.readKeyGroups = func(key []byte) (keygroup.Rules, error) {
+		return grouping.GetLeaderRules(s.router, key, time.Now().Add(s.attemptTimeout))
+	}
 	s.registerMetrics(metrics)
 	return s, nil
 }
@@ -103,23 +117,5 @@ func (s *Sink) consumeTopics(ctx context.Context, stop context.CancelCauseFunc) 
 	}
 	commits.Wait()
 	s.releasePartitions(func(partitionID) bool { return true }, true)
-	return nil
-}
-
-// checkTopics refuses a misspelt topic, for which a consumer would wait in silence.
-func (s *Sink) checkTopics(ctx context.Context) error {
-	client, err := s.dialer.NewAdminClient()
-	if err != nil {
-		return err
-	}
-	defer client.Close()
-	for _, topic := range append(slices.Clone(s.config.Topics), s.config.DeadLetterTopic) {
-		if topic == "" {
-			continue
-		}
-		if _, err := kafkaclient.CountPartitions(ctx, client, topic); err != nil {
-			return err
-		}
-	}
 	return nil
 }

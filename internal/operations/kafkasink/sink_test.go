@@ -172,13 +172,15 @@ func TestExpelledSinkCannotUndoACorrectionOfTheNextOwner(t *testing.T) {
 	// Only the lease bounds the deadline of its write.
 	expelled := s.startSink(newReportConfig(), func(sink *Sink) { sink.attemptTimeout = time.Hour })
 	s.waitUntil("a write is held", isHeld)
-	// Its heartbeats get an error that franz-go retries, until the session times out.
-	memberID := s.kafka.GroupInfo(testGroup).Members[0].MemberID
+	// Its heartbeats and commits get an error that franz-go retries, until the session times out.
+	memberID := expelled.getMemberID()
 	s.kafka.Fault(kfake.Fault{Err: kerr.CoordinatorLoadInProgress, Count: -1, When: func(request kmsg.Request) bool {
-		heartbeat, isHeartbeat := request.(*kmsg.HeartbeatRequest)
-		return isHeartbeat && heartbeat.MemberID == memberID
+		return findMemberID(request) == memberID
 	}})
-	s.waitUntil("the lease has ended", func() bool { return expelled.isPausedBy("is not confirmed") })
+	s.waitUntil("the member is expelled", func() bool {
+		return !slices.ContainsFunc(s.kafka.GroupInfo(testGroup).Members,
+			func(member kfake.GroupMember) bool { return member.MemberID == memberID })
+	})
 	s.kafka.ProduceRecords(newReport(0, 1, 11))
 	s.startSink(newReportConfig())
 	s.waitUntilCommitted()
@@ -215,8 +217,11 @@ func TestDeadLetterPrecedesTheCommitAndRepeatsWithoutIt(t *testing.T) {
 		t.Fatalf("the committed offset is %d, expected at most that of the bad record, 1", offset)
 	}
 
-	// No commit succeeds, as if the process had been killed after its dead letter.
-	outage = s.kafka.Fault(kfake.Fault{Keys: []kmsg.Key{kmsg.OffsetCommit}, Count: -1})
+	// No commit passes the bad record, as if the process had been killed after its dead letter.
+	outage = s.kafka.Fault(kfake.Fault{Count: -1, When: func(request kmsg.Request) bool {
+		commit, isCommit := request.(*kmsg.OffsetCommitRequest)
+		return isCommit && commit.Topics[0].Partitions[0].Offset > 1
+	}})
 	sink = s.startSink(newReportConfig())
 	s.waitUntil("a dead letter is stored", func() bool { return len(s.kafka.ReadRecords(deadLetterTopic)) > 0 })
 	requireNoError(t, sink.stopAndWait())

@@ -26,8 +26,8 @@ const (
 )
 
 // classifyStatus is the only place that interprets the store's refusals. No status makes a record bad, since
-// renderRecord and kv.NewAtomicRequest have checked all that depends on the record alone. What the store still finds
-// invalid, such as a key outside every key group, would send every record to the dead-letter topic.
+// loadBatch has checked all that depends on the record alone. What the store still finds invalid, as after the deletion
+// of a key group rule, would send every record to the dead-letter topic.
 func classifyStatus(status kv.Status) storeAction {
 	switch status {
 	case kv.StatusOK, kv.StatusNotFound, kv.StatusConditionFailed:
@@ -93,7 +93,7 @@ func (s *Sink) executeOperations(ctx context.Context, pending []*router.Operatio
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		leaseEnd, err := s.member.GetLeaseEnd()
+		leaseEnd, err := s.getLeaseEnd()
 		if err != nil {
 			return err
 		}

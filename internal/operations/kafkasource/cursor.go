@@ -29,13 +29,13 @@ var cursorTopicSettings = []kmsg.CreateTopicsRequestTopicConfig{
 
 // prepareCursorTopic creates the topic if it is missing. It has one partition for each part.
 func (s *Source) prepareCursorTopic(ctx context.Context, client *kgo.Client) error {
-	partitionCount, err := kafkaclient.CountPartitions(ctx, client, s.config.CursorTopic)
+	topic, err := kafkaclient.DescribeTopic(ctx, client, s.config.CursorTopic)
 	switch {
 	case errors.Is(err, kerr.UnknownTopicOrPartition):
 		return s.createCursorTopic(ctx, client)
-	case err == nil && partitionCount != s.config.PartCount:
+	case err == nil && topic.PartitionCount != s.config.PartCount:
 		return fmt.Errorf("%w: parts is %d, but the cursor topic %q has %d partitions; a cursor is valid only for its part",
-			kafkaclient.ErrInvalidInput, s.config.PartCount, s.config.CursorTopic, partitionCount)
+			kafkaclient.ErrInvalidInput, s.config.PartCount, s.config.CursorTopic, topic.PartitionCount)
 	}
 	return err
 }
@@ -72,6 +72,10 @@ func (s *Source) loadCursor(ctx context.Context, p *producer, partIndex int) (cu
 	p.addRecord(ctx, start)
 	if err := p.commitTransaction(ctx); err != nil {
 		return nil, err
+	}
+	if start.Offset < 0 {
+		// A broker that answers a retry with DUPLICATE_SEQUENCE_NUMBER gives none. The read would end before any cursor.
+		return nil, fmt.Errorf("the start record in the cursor topic %q has no offset", start.Topic)
 	}
 	reader, err := s.dialer.NewClient(
 		kgo.FetchIsolationLevel(kgo.ReadCommitted()),

@@ -83,11 +83,11 @@ func (p *publisher) open(ctx context.Context) (err error) {
 		p.producer = nil
 		return err
 	}
-	partitionCount, err := kafkaclient.CountPartitions(ctx, p.producer.client, config.Topic)
+	topic, err := kafkaclient.DescribeTopic(ctx, p.producer.client, config.Topic)
 	if err != nil {
 		return err
 	}
-	p.encoder = newRecordEncoder(config.Topic, p.partIndex, partitionCount)
+	p.encoder = newRecordEncoder(config.Topic, p.partIndex, topic.PartitionCount)
 	cursor, err := s.loadCursor(ctx, p.producer, p.partIndex)
 	if err != nil {
 		return err

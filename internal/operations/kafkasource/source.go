@@ -120,7 +120,7 @@ func (s *Source) prepareTopics(ctx context.Context) error {
 		return err
 	}
 	defer client.Close()
-	if _, err := kafkaclient.CountPartitions(ctx, client, s.config.Topic); err != nil {
+	if _, err := kafkaclient.DescribeTopic(ctx, client, s.config.Topic); err != nil {
 		return err
 	}
 	return s.prepareCursorTopic(ctx, client)
