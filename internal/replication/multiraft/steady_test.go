@@ -12,6 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
 	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
+	"github.com/curlew-grid/tierkv/internal/replication/raftwire"
 	"github.com/curlew-grid/tierkv/internal/server/node"
 )
 
@@ -186,5 +187,23 @@ func TestSteadyLogsOpenAfterAStopOfAllNodes(t *testing.T) {
 			c.Sleep(5 * time.Second)
 		}
 		c.requireSteadyWrites("e")
+	})
+}
+
+func TestLoneCallersGetWaitsForNoOtherMessage(t *testing.T) {
+	runCluster(t, nodetest.Options{Tuning: steadyTuning}, func(c testCluster) {
+		c.requireSteadyWrites("e")
+		closeCount := c.SumMetric("tierkv_steady_log_closes_total")
+		for range 20 {
+			c.PutValue("value", leftKey)
+			startTime := c.Now()
+			c.GetKey(leftKey)
+			if elapsed := c.Now().Sub(startTime); elapsed >= raftwire.MaxHeartbeatDelay/2 {
+				t.Fatalf("a get took %s, expected only two round trips", elapsed)
+			}
+		}
+		if count := c.SumMetric("tierkv_steady_log_closes_total") - closeCount; count != 0 {
+			t.Errorf("%v steady logs were closed, expected none", count)
+		}
 	})
 }
