@@ -54,6 +54,14 @@ func (h *HeartbeatOutbox) MoveTo(target *Outbox) {
 	}
 }
 
+// ReleaseTo precedes the addition to target of a heartbeat that does not wait, so that a node gets its heartbeats in order.
+func (h *HeartbeatOutbox) ReleaseTo(target *Outbox, to keyspace.NodeID) {
+	if h.hasPayload(to) {
+		target.ensurePayload(to)
+		h.MoveTo(target)
+	}
+}
+
 func (o *Outbox) hasPayload(to keyspace.NodeID) bool {
 	return slices.ContainsFunc(o.payloads, func(payload outgoingPayload) bool { return payload.to == to })
 }

@@ -50,6 +50,8 @@ func TestHeartbeatsJoinOnlyThePayloadsOfTheirNodes(t *testing.T) {
 	addHeartbeats(&heartbeats.Outbox, 2, 3, 4)
 	addHeartbeats(&other, 3, 5)
 	heartbeats.MoveTo(&other)
+	heartbeats.ReleaseTo(&other, 4)
+	heartbeats.ReleaseTo(&other, 6)
 	var receivers []keyspace.NodeID
 	send := func(to keyspace.NodeID, payload []byte) {
 		envelopes, err := new(EnvelopeDecoder).DecodeEnvelopes(payload)
@@ -60,7 +62,7 @@ func TestHeartbeatsJoinOnlyThePayloadsOfTheirNodes(t *testing.T) {
 	}
 	other.SendAll(send)
 	heartbeats.SendAll(send)
-	if expected := []keyspace.NodeID{3, 3, 5, 2, 4}; !slices.Equal(receivers, expected) {
+	if expected := []keyspace.NodeID{3, 3, 5, 4, 2}; !slices.Equal(receivers, expected) {
 		t.Errorf("the envelopes went to the nodes %v, expected %v", receivers, expected)
 	}
 }
