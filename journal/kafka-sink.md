@@ -19,8 +19,15 @@ Without the enforced deadline, without its bound by the lease, or without rounds
 
 ## Corrections with an equal time
 
-An equal version loses, so the history was corrected and the state was not. No sequence of newest-wins puts in one atomic write lets an equal version win, because each must raise the stored prefix. A new condition would be a new format for one caller.
-So the sink reads each key whose last and highest put was skipped, and swaps the value if the versions are equal and the values differ. That gives one rule for puts with and without a version. It costs a read for each late or repeated state, and the correction is a second write.
+An equal version loses, so the history was corrected and the state was not. No sequence of newest-wins puts in one atomic write lets an equal version win, because each must raise the stored prefix.
+
+| Option | Result |
+|---|---|
+| Read each key whose last and highest put was skipped, and swap its value | The first version. It is a second write, so a scan, a snapshot or a feed could show the corrected history beside the old state. It remains for single puts, and for leaders of 0.5. |
+| Follow the newest-wins put with one that requires the new value, so that a loss refuses the whole write | Atomic without a new format, but that condition bypasses the version cache, and so costs a lookup for every report. Not built. |
+| A bit in an atomic write's mutation, with which another value of an equal version wins (`IsCorrecting`) | Chosen. The leader decides it, so the log is unchanged. The cache still decides newer and older versions, and only an equal one costs a lookup. A node of 0.5 refuses the bit as invalid, and the sink then sends the write without it. |
+
+A repeated original cannot be told from a second correction back to the first value: both have the same bytes, and a head-end's repetition has a new Kafka timestamp. Only a revision in the report orders them.
 
 ## What is a bad record
 

@@ -18,8 +18,8 @@ const (
 )
 
 const (
-	// deleteBit, in a mutation's condition byte, is Mutation.IsDelete.
-	deleteBit = 1 << 7
+	// deleteBit and correctingBit, in a mutation's condition byte, are Mutation.IsDelete and Mutation.IsCorrecting.
+	deleteBit, correctingBit = 1 << 7, 1 << 6
 	// mutationOverhead bounds the condition byte and the length prefixes of a valid mutation.
 	mutationOverhead = 11
 )
@@ -52,6 +52,9 @@ func AppendMutation(list, firstKey []byte, mutation *Mutation) []byte {
 	list = append(list, byte(mutation.Condition))
 	if mutation.IsDelete {
 		list[len(list)-1] |= deleteBit
+	}
+	if mutation.IsCorrecting && mutation.Condition.IsNewer() {
+		list[len(list)-1] |= correctingBit
 	}
 	if bytes.Equal(mutation.Key, firstKey) {
 		list = append(list, 0)
@@ -96,7 +99,10 @@ func (c *MutationCursor) Next() bool {
 		return c.isSingle && c.Index == 0
 	}
 	flags := c.reader.ReadUint8()
-	c.IsDelete, c.Condition, c.Value, c.Expected = flags&deleteBit != 0, Condition(flags&^deleteBit), nil, nil
+	c.IsDelete = flags&deleteBit != 0
+	c.IsCorrecting = flags&correctingBit != 0
+	c.Condition = Condition(flags &^ (deleteBit | correctingBit))
+	c.Value, c.Expected = nil, nil
 	if c.Key = c.reader.ReadBytes(); len(c.Key) == 0 {
 		c.Key = c.firstKey
 	}

@@ -12,6 +12,7 @@ func newTestAtomicRequest(t testing.TB) Request {
 	newer, _ := NewNewerCondition(MaxVersionSize)
 	request, err := NewAtomicRequest(nil, []Mutation{
 		{Key: []byte("a/1"), Value: make([]byte, MaxVersionSize), Condition: newer},
+		{Key: []byte("a/3"), Value: make([]byte, MaxVersionSize), Condition: newer, IsCorrecting: true},
 		{Key: []byte("a/2"), IsDelete: true, Condition: ConditionEquals, Expected: []byte("x")},
 		{Key: []byte("a/1")},
 	})

@@ -45,8 +45,11 @@ func (c Condition) ComparesValue() bool { return c == ConditionEquals || c.IsNew
 
 // Mutation is a put or delete, alone or as part of an atomic write.
 type Mutation struct {
-	IsDelete             bool
-	Condition            Condition
+	IsDelete  bool
+	Condition Condition
+	// IsCorrecting lets a newest-wins put of an atomic write also replace another value of its own version.
+	// Only the leader reads it, and the log omits it. A node of release 0.5 refuses it as invalid.
+	IsCorrecting         bool
 	Key, Value, Expected []byte
 }
 
@@ -76,7 +79,9 @@ func (m *Mutation) IsConditionMet(current []byte, isPresent bool) bool {
 		return isPresent && bytes.Equal(current, m.Expected)
 	default:
 		size := m.Condition.GetVersionSize()
-		return !isPresent || bytes.Compare(m.Value[:size], current[:min(size, len(current))]) > 0
+		order := bytes.Compare(m.Value[:size], current[:min(size, len(current))])
+		isCorrection := m.IsCorrecting && order == 0 && !bytes.Equal(m.Value, current)
+		return !isPresent || order > 0 || isCorrection
 	}
 }
 
@@ -87,6 +92,8 @@ func (m *Mutation) Validate() error {
 		return fmt.Errorf("value has %d bytes, expected at most %d", len(m.Value), MaxValueSize)
 	case len(m.Expected) > MaxValueSize:
 		return fmt.Errorf("expected value has %d bytes, the limit is %d", len(m.Expected), MaxValueSize)
+	case m.IsCorrecting && !m.Condition.IsNewer():
+		return fmt.Errorf("a correcting put has the condition %d, expected newest-wins", m.Condition)
 	case m.Condition <= ConditionEquals:
 	case !m.Condition.IsNewer():
 		return fmt.Errorf("unknown condition %d", m.Condition)

@@ -55,9 +55,11 @@ type recordWrite struct {
 type keyUse struct {
 	write      *recordWrite
 	key, value []byte
-	keyHash    uint64
-	condition  kv.Condition
-	isDelete   bool
+	// highestValue is the last value with the highest version among this and the preceding newest-wins puts of key.
+	highestValue []byte
+	keyHash      uint64
+	condition    kv.Condition
+	isDelete     bool
 }
 
 type badRecord struct {
@@ -142,6 +144,9 @@ func (b *batch) newRequest(mutations []kv.Mutation) (kv.Request, error) {
 		mutation.Value = b.copyBytes(mutation.Value)
 		return mutation.NewRequest(), nil
 	}
+	for index := range mutations {
+		mutations[index].IsCorrecting = mutations[index].Condition.IsNewer()
+	}
 	request, err := kv.NewAtomicRequest(b.buffer[len(b.buffer):], mutations)
 	// If the request is already at the buffer's end, these only extend the buffer over it.
 	request.Value = b.copyBytes(request.Value)
@@ -158,14 +163,20 @@ func (b *batch) copyBytes(data []byte) []byte {
 func (b *batch) assignRound(write *recordWrite) {
 	cursor := write.operation.Request.OpenMutations()
 	for cursor.Next() {
-		use := keyUse{write, cursor.Key, cursor.Value, maphash.Bytes(b.seed, cursor.Key), cursor.Condition, cursor.IsDelete}
+		use := keyUse{
+			write: write, key: cursor.Key, value: cursor.Value, highestValue: cursor.Value,
+			keyHash: maphash.Bytes(b.seed, cursor.Key), condition: cursor.Condition, isDelete: cursor.IsDelete,
+		}
 		if index, isUsed := b.lastUses[use.keyHash]; isUsed {
 			previous := &b.keyUses[index]
 			roundIndex := previous.write.roundIndex
-			if use.canSupersede(previous) {
+			switch {
+			case use.canSupersede(previous):
 				previous.write.isSuperseded = true
-			} else if !use.commutesWith(previous) {
+			case !use.commutesWith(previous):
 				roundIndex++
+			case use.condition.IsNewer() && compareVersions(use.condition, use.value, previous.highestValue) < 0:
+				use.highestValue = previous.highestValue
 			}
 			write.roundIndex = max(write.roundIndex, roundIndex)
 		}
@@ -179,13 +190,16 @@ func (b *batch) assignRound(write *recordWrite) {
 	b.rounds[write.roundIndex] = append(b.rounds[write.roundIndex], write)
 }
 
-// commutesWith reports whether the key ends with the same version in either order. findTies settles equal versions.
+// commutesWith reports whether the key ends with the same value in either order. findTies settles the equal versions
+// of single puts.
 func (u *keyUse) commutesWith(previous *keyUse) bool {
 	switch {
 	case !bytes.Equal(u.key, previous.key):
 		return false // Only the hashes are equal, and the key's real predecessor may be in the same round.
 	case u.condition != previous.condition || u.isDelete != previous.isDelete:
 		return false
+	case u.condition.IsNewer() && u.write.operation.Request.Kind == kv.KindAtomic:
+		return !isCorrection(&kv.Mutation{Condition: u.condition, Value: u.value}, previous.highestValue)
 	case u.condition.IsNewer():
 		return true
 	}
@@ -210,7 +224,8 @@ func (w *recordWrite) isSkipped(mutationIndex int) bool {
 }
 
 // findTies returns the newest-wins puts of a finished round that may have lost only to an equal version: for each key
-// the last put with the round's highest version, if that was skipped. It also counts all skipped puts.
+// the last put with the round's highest version, if that was skipped and is not correcting. It also counts all
+// skipped puts.
 func findTies(round []*recordWrite) (ties []kv.Mutation, skippedCount int) {
 	type candidate struct {
 		mutation  kv.Mutation
@@ -240,7 +255,7 @@ func findTies(round []*recordWrite) (ties []kv.Mutation, skippedCount int) {
 		}
 	}
 	for _, best := range candidates {
-		if best.isSkipped {
+		if best.isSkipped && !best.mutation.IsCorrecting {
 			ties = append(ties, best.mutation)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
 
 func newTestBatch(t testing.TB, config Config) *batch {
@@ -25,6 +26,11 @@ func applyBatch(b *batch, rows storeModel, random *rand.Rand) {
 		attempts := slices.Concat(round, round[:random.IntN(len(round)+1)])
 		random.Shuffle(len(attempts), func(i, j int) { attempts[i], attempts[j] = attempts[j], attempts[i] })
 		for _, write := range attempts {
+			if random.IntN(8) == 0 {
+				write.operation.Response.Status = kv.StatusInvalid // Its leader runs release 0.5.
+				downgradeRefusedWrites([]*router.Operation{&write.operation})
+				write.operation.Response = kv.Response{}
+			}
 			if !write.isSuperseded {
 				write.operation.Response = rows.applyRequest(&write.operation.Request)
 			}
@@ -42,8 +48,10 @@ func TestAnyOrderWithinRoundsGivesTheRowsOfThePartitionOrder(t *testing.T) {
 	history, state := newReportConfig().Writes[0], newReportConfig().Writes[1]
 	plainState := WriteConfig{Key: state.Key, Value: state.Value}
 	versionedHistory := WriteConfig{Key: history.Key, Value: history.Value, VersionSize: new(1)}
+	// With this, only the state orders two reports of one time.
+	byReading := WriteConfig{Key: "m/{{@key}}/h/{{wh}}", Value: new("")}
 	for _, writes := range [][]WriteConfig{
-		{history, state}, {state}, {plainState}, {history, plainState}, {versionedHistory, state},
+		{byReading, state}, {history, state}, {state}, {plainState}, {history, plainState}, {versionedHistory, state},
 	} {
 		config := newReportConfig()
 		config.Writes = writes

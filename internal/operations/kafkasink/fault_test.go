@@ -109,6 +109,10 @@ func TestRecreatedTopicStopsTheSinkAndIsReadFromItsStart(t *testing.T) {
 	sink := s.startSink(newReportConfig())
 	s.waitUntilCommitted()
 	commit := s.kafka.GroupInfo(testGroup).Commits[reportTopic][0]
+	// With a queued record, a commit meets the new topic several seconds before franz-go reports failed fetches.
+	s.refuseKeys("m/1/", kv.StatusFailed)
+	s.kafka.ProduceRecords(newReport(1, 1, 1))
+	s.waitUntil("the sink is paused", func() bool { return sink.isPausedBy("refused by the test") })
 	s.recreateTopic(records[1:]...)
 	requireErrorText(t, sink.waitForResult(), kafkaclient.ErrGap, "was deleted and created again")
 
@@ -161,4 +165,36 @@ func TestMissingKeyGroupRuleStopsTheSink(t *testing.T) {
 	if letters := s.kafka.ReadRecords(deadLetterTopic); len(letters) > 0 {
 		t.Fatalf("the dead-letter topic has %d records, expected none", len(letters))
 	}
+}
+
+func TestCorrectionChangesHistoryAndStateInOneWrite(t *testing.T) {
+	s := startSystem(t)
+	s.setInterceptor(func(call *kv.Call) bool {
+		s.applyCall(call)
+		if history, state := s.rows["m/0/h/0001"], s.rows["m/0/state"]; state != "" && state != "0001:"+history {
+			t.Errorf("the history has %q while the state has %q", history, state)
+		}
+		return true
+	})
+	s.kafka.ProduceRecords(newReport(0, 1, 10), newReport(0, 1, 11))
+	s.startSink(newReportConfig())
+	s.waitUntilCommitted()
+	s.requireRows(storeModel{"m/0/h/0001": "11", "m/0/state": "0001:11"})
+}
+
+func TestCorrectionReachesTheStateOfALeaderOfTheFormerRelease(t *testing.T) {
+	s := startSystem(t)
+	s.setInterceptor(func(call *kv.Call) bool {
+		for cursor := call.OpenMutations(); cursor.Next(); {
+			if cursor.IsCorrecting {
+				call.Complete(kv.Response{Status: kv.StatusInvalid, Message: "unknown condition"})
+				return true
+			}
+		}
+		return false
+	})
+	s.kafka.ProduceRecords(newReport(0, 1, 10), newReport(0, 1, 11))
+	s.startSink(newReportConfig())
+	s.waitUntilCommitted()
+	s.requireRows(storeModel{"m/0/h/0001": "11", "m/0/state": "0001:11"})
 }

@@ -68,8 +68,7 @@ func (m storeModel) applyRequest(request *kv.Request) kv.Response {
 	for cursor := request.OpenMutations(); cursor.Next(); {
 		stored, isPresent := m[string(cursor.Key)]
 		switch {
-		case cursor.Condition == kv.ConditionEquals && stored != string(cursor.Expected),
-			cursor.Condition.IsNewer() && isPresent && compareVersions(cursor.Condition, cursor.Value, []byte(stored)) <= 0:
+		case !cursor.IsConditionMet([]byte(stored), isPresent):
 			skipped |= 1 << cursor.Index
 		case cursor.IsDelete:
 			delete(m, string(cursor.Key))

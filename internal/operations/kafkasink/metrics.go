@@ -6,8 +6,8 @@ import (
 )
 
 type sinkMetrics struct {
-	storedRecords, deadLetterRecords, ignoredRecords      prometheus.Counter
-	skippedPuts, corrections, commitFailures, truncations prometheus.Counter
+	storedRecords, deadLetterRecords, ignoredRecords prometheus.Counter
+	skippedPuts, commitFailures, truncations         prometheus.Counter
 }
 
 func (s *Sink) registerMetrics(registerer prometheus.Registerer) {
@@ -22,8 +22,7 @@ func (s *Sink) registerMetrics(registerer prometheus.Registerer) {
 		storedRecords:     records.WithLabelValues("stored"),
 		deadLetterRecords: records.WithLabelValues("dead_letter"),
 		ignoredRecords:    records.WithLabelValues("ignored"),
-		skippedPuts:       newCounter("skipped_puts_total", "Newest-wins puts whose version was not above the stored one."),
-		corrections:       newCounter("corrections_total", "Skipped puts that were sent again to replace an equal version."),
+		skippedPuts:       newCounter("skipped_puts_total", "Newest-wins puts that the store has left out."),
 		commitFailures:    newCounter("commit_failures_total", "Commits of offsets that failed."),
 		truncations:       newCounter("truncations_total", "Times that Kafka lost records that the sink had already read."),
 	}

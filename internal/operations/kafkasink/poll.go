@@ -24,8 +24,6 @@ const (
 	maxDecompressedBatchSize            = 128 << 20
 	// maxFetchWait also delays the first fetch of a newly assigned partition.
 	maxFetchWait = 500 * time.Millisecond
-	// minMetadataAge is the delay of each retry of a failed fetch, for which franz-go's default is 5 s.
-	minMetadataAge = 500 * time.Millisecond
 	// pollTimeout ends the pause that a failed poll has begun, if the topics are idle.
 	pollTimeout = 5 * time.Second
 )
@@ -38,7 +36,7 @@ func (s *Sink) listConsumerOptions() []kgo.Opt {
 	}
 	offsets := &offsetChecker{sink: s}
 	return []kgo.Opt{
-		kgo.ConsumeTopics(s.config.Topics...), kgo.MetadataMinAge(minMetadataAge),
+		kgo.ConsumeTopics(s.config.Topics...),
 		kgo.OnOffsetsFetched(offsets.checkFetchedOffsets), kgo.AdjustFetchOffsetsFn(offsets.resetForeignOffsets),
 		// No partition is revoked between a poll and the queueing of its records.
 		kgo.BlockRebalanceOnPoll(), kgo.OnPartitionsRevoked(newReleaser(true)), kgo.OnPartitionsLost(newReleaser(false)),

@@ -63,6 +63,7 @@ func (s *Sink) storeBatch(ctx context.Context, b *batch) error {
 }
 
 // storeCorrections lets each of ties replace a stored value of its own version, which newest-wins would keep.
+// Only single puts need that, and the atomic writes of a leader of release 0.5.
 func (s *Sink) storeCorrections(ctx context.Context, ties []kv.Mutation) error {
 	gets := make([]*router.Operation, len(ties))
 	for index := range ties {
@@ -80,7 +81,6 @@ func (s *Sink) storeCorrections(ctx context.Context, ties []kv.Mutation) error {
 			swaps = append(swaps, &router.Operation{Request: put.NewRequest()})
 		}
 	}
-	s.metrics.corrections.Add(float64(len(swaps)))
 	return s.executeOperations(ctx, swaps)
 }
 
@@ -98,7 +98,9 @@ func (s *Sink) executeOperations(ctx context.Context, pending []*router.Operatio
 			return err
 		}
 		now := time.Now()
-		s.attemptOperations(pending, now.Add(min(s.attemptTimeout, leaseEnd.Sub(now))))
+		deadline := now.Add(min(s.attemptTimeout, leaseEnd.Sub(now)))
+		s.attemptOperations(pending, deadline)
+		s.attemptOperations(downgradeRefusedWrites(pending), deadline)
 		pending = slices.DeleteFunc(pending, func(operation *router.Operation) bool {
 			return classifyStatus(operation.Response.Status) == actionContinue
 		})
@@ -123,6 +125,29 @@ func (s *Sink) attemptOperations(operations []*router.Operation, deadline time.T
 		// An attempt that is still on its way could otherwise overwrite a later record.
 		time.Sleep(time.Until(deadline))
 	}
+}
+
+// downgradeRefusedWrites clears IsCorrecting in the writes that a node has found invalid, as release 0.5 does, and
+// returns those that had it.
+func downgradeRefusedWrites(operations []*router.Operation) (downgraded []*router.Operation) {
+	for _, operation := range operations {
+		if operation.Response.Status != kv.StatusInvalid {
+			continue
+		}
+		var mutations []kv.Mutation
+		hasCorrectingPut := false
+		for cursor := operation.Request.OpenMutations(); cursor.Next(); {
+			hasCorrectingPut = hasCorrectingPut || cursor.IsCorrecting
+			cursor.IsCorrecting = false
+			mutations = append(mutations, cursor.Mutation)
+		}
+		request, err := kv.NewAtomicRequest(nil, mutations)
+		if hasCorrectingPut && err == nil {
+			operation.Request = request
+			downgraded = append(downgraded, operation)
+		}
+	}
+	return downgraded
 }
 
 // selectError returns a fatal error of the failed operations, or else any.

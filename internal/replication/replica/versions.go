@@ -34,10 +34,14 @@ func (r *Replica) decideFromVersions(call *kv.Call) (failed kv.MutationSet, isDe
 		if cursor.Index > 0 && selectMutations(call, cursor.Key)&(1<<cursor.Index-1) != 0 {
 			return 0, false
 		}
-		switch r.versions.DecideWrite(cursor.Key, cursor.Value[:cursor.Condition.GetVersionSize()]) {
+		version := cursor.Value[:cursor.Condition.GetVersionSize()]
+		switch r.versions.DecideWrite(cursor.Key, version) {
 		case versioncache.DecisionUnknown:
 			return 0, false
 		case versioncache.DecisionNotNewer:
+			if cursor.IsCorrecting && r.versions.HasVersion(cursor.Key, version) {
+				return 0, false // Only the whole value tells a correction from a repetition.
+			}
 			failed |= 1 << cursor.Index
 		}
 	}

@@ -161,6 +161,11 @@ func (c *Cache) DecideWrite(key, version []byte) Decision {
 	return DecisionUnknown
 }
 
+// HasVersion reports whether version is the cached one of key, for which DecideWrite has returned DecisionNotNewer.
+func (c *Cache) HasVersion(key, version []byte) bool {
+	return bytes.Equal(c.findRecord(key).getVersion(), version)
+}
+
 // RaiseVersion records a newest-wins write that was added to the log as the last of pendingCount uncompleted writes.
 // It adds no key: apply may ignore the write, so only a lookup proves a bound.
 func (c *Cache) RaiseVersion(key, version []byte, pendingCount int) {
