@@ -80,7 +80,7 @@ func decodeKafkaFile[Config any](text []byte) (*kafkaFile[Config], error) {
 	if err := decoder.Decode(file); errors.Is(err, io.EOF) {
 		return nil, errors.New("the file is empty")
 	} else if err != nil {
-		return nil, fmt.Errorf("%s\nA template must be in single quotes, and a list in brackets",
+		return nil, fmt.Errorf("%s\nA template must be in single quotes, a list in brackets, and a duration like 30s",
 			yamlDetailPattern.ReplaceAllString(err.Error(), ""))
 	}
 	for {

@@ -60,6 +60,8 @@ func NewDialer(config Config, logger *slog.Logger) (*Dialer, error) {
 	switch {
 	case len(config.Brokers) == 0:
 		return nil, errors.New("kafka.brokers is empty, expected at least one HOST:PORT")
+	case strings.Contains(strings.Join(config.Brokers, ","), "://"):
+		return nil, errors.New("kafka.brokers has a URL, expected HOST:PORT; kafka.tls selects TLS")
 	case config.Group == "":
 		return nil, errors.New("kafka.group is empty, expected the name of a consumer group")
 	case dialer.sessionTimeout < minSessionTimeout:

@@ -123,6 +123,7 @@ func TestInvalidConfigNamesTheSettingButNoSecret(t *testing.T) {
 		"kafka.brokers is empty":   func(c *Config) { c.Brokers = nil },
 		"kafka.brokers: ":          func(c *Config) { c.Brokers = []string{"127.0.0.1:port"} },
 		"kafka.group":              func(c *Config) { c.Group = "" },
+		"has a URL":                func(c *Config) { c.Brokers = []string{"SSL://127.0.0.1:9093"} },
 		"kafka.session_timeout":    func(c *Config) { c.SessionTimeout = 30 },
 		"holds no PEM certificate": func(c *Config) { c.TLSCA = passwordPath },
 		"kafka.tls_cert":           func(c *Config) { c.TLSKey = passwordPath },

@@ -159,6 +159,7 @@ func TestInvalidConfigNamesTheSetting(t *testing.T) {
 		"at most one":                 func(c *Config) { c.IgnoresTombstones = true },
 		"time_zone":                   func(c *Config) { c.TimeZone = "Europe/Atlantis" },
 		"item 2 of writes: if_newer":  func(c *Config) { c.Writes[1].VersionSize = new(0) },
+		"with 9 constant bytes":       func(c *Config) { c.Writes[1].Value = new(`{"time":"{{time}}"}`) },
 		"item 1 of writes: it has no": func(c *Config) { c.Writes[0].Value = nil },
 		"names no column":             func(c *Config) { c.Writes[0].Key = "constant" },
 		"in lower case":               func(c *Config) { c.Writes[0].Key = "{{@Offset}}" },

@@ -120,6 +120,11 @@ func (m *mapping) parsePut(write WriteConfig) (put mutationTemplate, err error) 
 		if err != nil {
 			return put, fmt.Errorf("if_newer: %w", err)
 		}
+		// All versions would be equal, so a late report would replace a newer one.
+		if constant, _, _ := strings.Cut(*write.Value, "{{"); len(constant) >= *write.VersionSize {
+			return put, fmt.Errorf("if_newer is %d, but the value starts with %d constant bytes; count those too",
+				*write.VersionSize, len(constant))
+		}
 	}
 	put.key, err = m.parseKey(write.Key)
 	if err != nil {
