@@ -115,3 +115,72 @@ func TestCorruptTableInCopiedDirectoryAffectsNoOtherTable(t *testing.T) {
 		requireNoError(t, errors.Join(f.store.CheckReferences(f.references[1:]), f.store.VerifyTable(f.references[1])))
 	})
 }
+
+// createOlderCopy returns the content from before a flush put the first table into a dead extent.
+func (f *twoTableFile) createOlderCopy() []byte {
+	older := slices.Clone(f.content)
+	clear(older[:f.references[1].Offset])
+	return older
+}
+
+func TestOlderCopyRestoresEachTableThatItHas(t *testing.T) {
+	for _, isNewInode := range []bool{false, true} {
+		t.Run(fmt.Sprint("isNewInode=", isNewInode), func(t *testing.T) {
+			runWithTwoTableFile(t, func(f *twoTableFile) {
+				f.truncateFile(0)
+				f.restoreFiles(0)
+				if isNewInode {
+					f.removeFile(firstFilePath)
+				}
+				f.writeUnsynced(firstFilePath, f.createOlderCopy())
+				requireNoError(t, f.store.RestoreFiles(acceptDirectory))
+				if err := f.store.CheckReferences(f.references[:1]); !errors.Is(err, codec.ErrCorrupt) {
+					t.Errorf("CheckReferences of the newer table returned %v, expected ErrCorrupt", err)
+				}
+				requireNoError(t, f.store.CheckReferences(f.references[1:]))
+				requireNoError(t, compareVersion(f.store.NewVersion(f.references[1:]), f.entries[1]))
+				requireNoError(t, f.store.RestoreFiles(func() error { return errors.New("the second check found a change") }))
+			})
+		})
+	}
+}
+
+func TestOlderCopyIsMergedWithTheDamagedOriginal(t *testing.T) {
+	truncateFile := func(f *twoTableFile) { f.truncateFile(len(f.content) - 1) }
+	for name, test := range map[string]struct {
+		damageFile func(f *twoTableFile)
+		isStopped  bool
+	}{
+		"unreported truncation": {damageFile: truncateFile},
+		"reported truncation":   {damageFile: func(f *twoTableFile) { truncateFile(f); f.restoreFiles(1) }},
+		"truncation without a link": {damageFile: func(f *twoTableFile) {
+			truncateFile(f)
+			f.removeFile(firstLinkPath)
+		}},
+		"truncation while stopped": {damageFile: truncateFile, isStopped: true},
+		"corruption while stopped": {isStopped: true, damageFile: func(f *twoTableFile) {
+			f.truncateFile(int(f.references[1].Offset))
+			f.truncateFile(len(f.content))
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithTwoTableFile(t, func(f *twoTableFile) {
+				test.damageFile(f)
+				f.replaceFile(firstFilePath, f.createOlderCopy())
+				if test.isStopped {
+					f.restartStore()
+				}
+				f.restoreFiles(2)
+				f.requireDurableTables()
+			})
+		})
+	}
+}
+
+func TestOlderCopyUnderTheNameOfAnIntactFileLosesNoTable(t *testing.T) {
+	runWithTwoTableFile(t, func(f *twoTableFile) {
+		f.replaceFile(firstFilePath, f.createOlderCopy())
+		f.restoreFiles(2)
+		f.requireDurableTables()
+	})
+}

@@ -15,14 +15,31 @@ import (
 // The content of a table file has three sources: its name, its link and its cached descriptor. Another process can separate them.
 // An unexpected inode number only causes a check. Tables count as lost if each source is absent, too short, or fails their checksums.
 
-// fileSource is one of those. Its zero value has no table.
+// Flushes overwrite dead extents, so an older copy of a file can lack any of its tables, and can have some that the
+// original has lost.
+
+// tableSet holds the offsets of tables of one file.
+type tableSet map[int64]bool
+
+func (s tableSet) containsAll(other tableSet) bool {
+	for offset := range other {
+		if !s[offset] {
+			return false
+		}
+	}
+	return true
+}
+
+// fileSource is an open source. Its zero value has no table.
 type fileSource struct {
 	// name is empty for the descriptor.
-	name   string
-	status vfs.FileStatus
-	// intactSize is the offset from which live tables may be missing.
-	intactSize int64
+	name         string
+	handle       vfs.File
+	status       vfs.FileStatus
+	intactTables tableSet
 }
+
+func (f *hotFile) isDamaged() bool { return len(f.lostTables) > 0 }
 
 func (f *hotFile) isOriginal(status vfs.FileStatus) bool {
 	return status != vfs.FileStatus{} && status.InodeNumber == f.inodeNumber.Load()
@@ -38,7 +55,7 @@ func (f *hotFile) recordInode(handle vfs.File) error {
 
 // adoptInode makes status describe the original. The reclaim task then punches its holes again.
 func (s *Store) adoptInode(file *hotFile, status vfs.FileStatus) {
-	if file.isOriginal(status) && status.Size == file.size && !file.isDamaged {
+	if file.isOriginal(status) && status.Size == file.size && !file.isDamaged() {
 		return
 	}
 	file.inodeNumber.Store(status.InodeNumber)
@@ -66,32 +83,113 @@ func (s *Store) openOriginal(file *hotFile) (vfs.File, error) {
 	return s.options.FS.Open(file.name)
 }
 
-// selectSource returns the first source that is intact up to requiredSize, or else the most intact. It requires reclaimMutex.
-func (s *Store) selectSource(file *hotFile, requiredSize int64) (best fileSource, _ error) {
-	compareSource := func(name string, handle vfs.File) error {
-		source, err := s.measureSource(file, handle)
-		if source.name = name; source.intactSize > best.intactSize {
-			best = source
+// openSources returns the sources of file, up to the first that has all of tables. It requires reclaimMutex.
+// The caller calls closeSources, also after an error.
+func (s *Store) openSources(file *hotFile, tables []locatedTable) (sources []fileSource, closeSources func(), _ error) {
+	var closers []func()
+	closeSources = func() {
+		for _, closeSource := range closers {
+			closeSource()
 		}
-		return err
 	}
-	for _, name := range []string{file.name, s.getLinkPath(file)} {
-		handle, err := s.options.FS.Open(name)
+	for _, name := range []string{file.name, s.getLinkPath(file), ""} {
+		handle, closeSource, err := s.openSource(file, name)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
-		} else if err == nil {
-			err = errors.Join(compareSource(name, handle), handle.Close())
+		} else if err != nil {
+			return nil, closeSources, err
 		}
-		if err != nil || best.intactSize >= requiredSize {
-			return best, err
+		closers = append(closers, closeSource)
+		source := fileSource{name: name, handle: handle}
+		if err := source.findIntactTables(file, tables); err != nil {
+			return nil, closeSources, err
+		}
+		sources = append(sources, source)
+		if len(source.intactTables) == len(tables) {
+			break
 		}
 	}
-	var err error
-	if cached := s.openFiles.acquireCachedFile(file.id); cached != nil {
-		err = compareSource("", cached)
-		cached.releaseReference()
+	return sources, closeSources, nil
+}
+
+// openSource takes the name of a fileSource.
+func (s *Store) openSource(file *hotFile, name string) (_ vfs.File, closeSource func(), _ error) {
+	if name != "" {
+		handle, err := s.options.FS.Open(name)
+		return handle, func() { _ = handle.Close() }, err // copyTables syncs what it writes
 	}
-	return best, err
+	cached := s.openFiles.acquireCachedFile(file.id)
+	if cached == nil {
+		return nil, nil, fs.ErrNotExist
+	}
+	return cached, cached.releaseReference, nil
+}
+
+// findIntactTables trusts the tables of the original that were never lost, and verifies all others.
+func (f *fileSource) findIntactTables(file *hotFile, tables []locatedTable) (err error) {
+	if f.status, err = f.handle.GetStatus(); err != nil {
+		return err
+	}
+	f.intactTables = tableSet{}
+	for _, live := range tables {
+		if live.end > f.status.Size {
+			continue
+		}
+		if !file.isOriginal(f.status) || file.lostTables[live.offset] {
+			err := table.VerifyTable(live.info, io.NewSectionReader(f.handle, live.offset, live.info.Size))
+			if errors.Is(err, codec.ErrCorrupt) {
+				continue
+			} else if err != nil {
+				return err
+			}
+		}
+		f.intactTables[live.offset] = true
+	}
+	return nil
+}
+
+// mergeSources returns one source, closed, with each of tables that any source has. It requires reclaimMutex, and a
+// file without a writer.
+func (s *Store) mergeSources(file *hotFile, tables []locatedTable) (target fileSource, _ error) {
+	sources, closeSources, err := s.openSources(file, tables)
+	defer closeSources()
+	if err != nil {
+		return target, err
+	}
+	// Another process may still be writing under the name, so that takes no table from a later source.
+	for _, source := range sources {
+		// An original without a table still counts against the disk limit.
+		isOnlyCandidate := len(target.intactTables) == 0 && file.isOriginal(source.status)
+		if isOnlyCandidate || !target.intactTables.containsAll(source.intactTables) {
+			target = source
+		}
+	}
+	for _, source := range sources {
+		if err := target.copyTables(&source, tables); err != nil {
+			return target, err
+		}
+	}
+	target.handle = nil
+	return target, nil
+}
+
+// copyTables durably adds those of tables that only source has.
+func (f *fileSource) copyTables(source *fileSource, tables []locatedTable) (err error) {
+	if f.intactTables.containsAll(source.intactTables) {
+		return nil
+	}
+	for _, live := range tables {
+		if f.intactTables[live.offset] || !source.intactTables[live.offset] {
+			continue
+		}
+		reader := io.NewSectionReader(source.handle, live.offset, live.info.Size)
+		if _, err := io.CopyN(io.NewOffsetWriter(f.handle, live.offset), reader, live.info.Size); err != nil {
+			return err
+		}
+		f.intactTables[live.offset] = true
+	}
+	f.status, err = f.handle.GetStatus()
+	return errors.Join(err, f.handle.Sync())
 }
 
 func (s *Store) listLiveTables(file *hotFile) []locatedTable {
@@ -110,30 +208,4 @@ func (s *Store) syncSource(source fileSource) error {
 		return err
 	}
 	return errors.Join(handle.Sync(), handle.Close(), s.options.FS.SyncDirectory(path.Dir(source.name)))
-}
-
-// measureSource trusts the part of the original that was never lost, and all other bytes up to their first corrupt table.
-func (s *Store) measureSource(file *hotFile, handle vfs.File) (fileSource, error) {
-	status, err := handle.GetStatus()
-	if err != nil || file.isOriginal(status) && !file.isDamaged {
-		return fileSource{status: status, intactSize: status.Size}, err
-	}
-	source := fileSource{status: status}
-	if file.isOriginal(status) {
-		source.intactSize = min(status.Size, file.intactSize)
-	}
-	for _, live := range s.listLiveTables(file) {
-		if live.end <= source.intactSize {
-			continue
-		}
-		if err := table.VerifyTable(live.info, io.NewSectionReader(handle, live.offset, live.info.Size)); errors.Is(err, codec.ErrCorrupt) {
-			return source, nil
-		} else if err != nil {
-			return source, err
-		}
-		source.intactSize = live.end
-	}
-	// The last tables may have been released since the caller computed its required size.
-	source.intactSize = status.Size
-	return source, nil
 }

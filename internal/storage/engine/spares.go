@@ -74,7 +74,7 @@ func (s *Store) hasSpareFiles() bool {
 
 // isReusable requires s.mutex. A file that is absent from s.files has failed to be removed.
 func (s *Store) isReusable(file *hotFile) bool {
-	return s.files[file.id] == file && !file.id.IsOverflow() && !file.isDamaged && !file.isExcludedFromReuse
+	return s.files[file.id] == file && !file.id.IsOverflow() && !file.isDamaged() && !file.isExcludedFromReuse
 }
 
 // addSpareFile also makes the count of its released bytes exact. It requires s.mutex, and a file that no other task owns.
