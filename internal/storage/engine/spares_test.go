@@ -112,6 +112,23 @@ func TestTableAtAReusedPositionSharesNoCachedPage(t *testing.T) {
 	})
 }
 
+func TestReferenceToADeadTableNeverFindsItsSuccessor(t *testing.T) {
+	runWithSpares(t, func(store *Store, _ *vfs.Memory, _ *int64) {
+		dead := flushTables(t, store, createEntries(largeEntryCount, 1))[0]
+		releaseAndWait(store, dead)
+		added := flushTables(t, store, createEntries(largeEntryCount-500, 2))[0]
+		if getPosition(added) != getPosition(dead) {
+			t.Fatalf("position is %v, expected %v", getPosition(added), getPosition(dead))
+		}
+		defer func() {
+			if recover() == nil {
+				t.Error("NewVersion accepted the reference to the dead table")
+			}
+		}()
+		store.NewVersion(dead.GetReferences())
+	})
+}
+
 func TestFlushLeavesHeldTablesAndOtherRolesAlone(t *testing.T) {
 	runWithSpares(t, func(store *Store, _ *vfs.Memory, _ *int64) {
 		large, small := createEntries(largeEntryCount, 1), createEntries(10, 2)
