@@ -150,7 +150,7 @@ The third is planted as a wrong index in the WAL mark that opening sets. Leaving
 
 One bug **survived 120 seeds**, and is not in the list: puts that are adopted after the end of their term are acknowledged. Timeouts hand the puts to the replica within 200 ms, and an election takes longer. `TestPutsOfADeposedLeaderAreUnknownWithinTwoTicks` covers that branch.
 
-The default seeds hardly opened a log before: a quarter had the thresholds for it, and their clients paused for longer than a log stays open. Now about half have the thresholds, and a fifth also write quickly, with 90% plain puts and gets.
+The default seeds hardly opened a log before: a quarter had the thresholds for it, and their clients paused for longer than a log stays open. Now a fifth write quickly, with 90% plain puts and gets, and 159 of 192 seeds had steady entries.
 
 ## Tests that the prototype broke
 

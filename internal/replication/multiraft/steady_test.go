@@ -207,3 +207,16 @@ func TestLoneCallersGetWaitsForNoOtherMessage(t *testing.T) {
 		}
 	})
 }
+
+func TestSteadyLogTakesNoPutAboveTheCallBudget(t *testing.T) {
+	runCluster(t, nodetest.Options{Tuning: steadyTuning}, func(c testCluster) {
+		c.requireSteadyWrites("e")
+		manager := getManager(c.findMember(c.describeRange(leftKey).Leader))
+		manager.AddCallBytes(1 << 40)
+		request := kv.Request{Kind: kv.KindPut, Key: []byte(leftKey), Value: []byte("refused")}
+		if response := c.Router.Execute(request, c.Now().Add(50*time.Millisecond)); response.Status == kv.StatusOK {
+			t.Error("the put succeeded, expected a refusal")
+		}
+		manager.AddCallBytes(-1 << 40)
+	})
+}

@@ -55,3 +55,19 @@ func TestEachMethodEndsTheSteadyStateOrChangesNothing(t *testing.T) {
 		})
 	}
 }
+
+// Only the apply of an ordinary entry advances the epoch.
+func TestFeedWithAnEarlierTermAllowsNoSteadyState(t *testing.T) {
+	runStreamingGroup(t, func(g *streamingGroup) {
+		g.startFeed()
+		g.stageWrites()
+		state, feeds := *g.b.state, *g.b.state.Feeds
+		feeds.Term--
+		state.Feeds = &feeds
+		g.b.setState(&state)
+		scratch := &Scratch{MayDeferApply: true}
+		if g.b.canOpenStage(scratch) || g.b.BeginSteadyState(&g.b.steadyState, scratch) {
+			t.Errorf("replica 2 stages entries of term %d with the feed term %d", g.b.term, feeds.Term)
+		}
+	})
+}

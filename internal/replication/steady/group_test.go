@@ -36,6 +36,7 @@ type testGroup struct {
 	downNodeID       keyspace.NodeID
 	isBacklogRefused bool
 	backlogCredit    int64
+	isDiskFull       bool
 	// inTransit holds the messages and syncs that have not arrived, oldest first.
 	inTransit []delivery
 	// calls has each request at the index of its tag.
@@ -393,7 +394,7 @@ func (*testNode) HasLatchCapacity(bool) bool                            { return
 func (*testNode) HasRangeSpace() bool                                   { return true }
 func (*testNode) IsDegraded() bool                                      { return false }
 func (*testNode) CanCampaign() bool                                     { return true }
-func (*testNode) AdmitProposal(int64) bool                              { return true }
+func (n *testNode) AdmitProposal(int64) bool                            { return !n.group.isDiskFull }
 func (*testNode) AdmitAppend(int64) bool                                { return true }
 func (n *testNode) AdmitBacklog(_ keyspace.NodeID, _ int64, canWait bool) bool {
 	return !canWait || !n.group.isBacklogRefused

@@ -278,3 +278,13 @@ func (g *testGroup) findAcknowledgedValue(key []byte) string {
 	}
 	return ""
 }
+
+func TestPutWithoutDiskSpaceIsRefused(t *testing.T) {
+	runGroup(t, listVoters(3), func(g *testGroup) {
+		g.isDiskFull = true
+		put := g.nodes[0].submitPut("first", "refused")
+		g.deliverAll()
+		g.requireResponse(put, kv.StatusRetry, "")
+		g.requireValue(g.nodes[0], "first", "value")
+	})
+}
