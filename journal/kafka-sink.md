@@ -59,6 +59,7 @@ In a run with real processes, the broker was killed for 20 s and all nodes were 
 | 16,384 records, 128 MiB | 7.6 to 8.0 µs | 103,000 to 108,000 | 48, 61, 75% | 462 to 474 MiB |
 | 4,096 records, 64 MiB | 6.2 to 6.5 µs | 118,000 to 128,000 | 80, 83, 87% | 211 to 232 MiB |
 
+On the quiet benchmark machine, commit b1f69f76 had 86% on one core and 85% on four. That was before the lease's commits and the check of key groups.
 With 24 meters and the larger batches it had 81%. Templates take 22% of the sink's time and JSON 19%. The two writes render the same three placeholders, so a cache of those is the next gain.
 
 The dependency grows the binary from 73.5 to 80.3 MB. An idle node maps 1.1 MB more of it, and has the same anonymous memory. The added initializers take 0.06 ms. It raises klauspost/compress to 1.21, which deprecates S2.

@@ -28,4 +28,13 @@ The aim was 70% of a consumer's rate on the same cores. `BenchmarkKafkaSource` r
 
 The first profile showed cache misses where the library encodes a partition's batch. The second is flat: encoding and Snappy take 21%, `Produce` 20%, building the records 20%, and the collector 10%. In single runs, neither a buffer of 8,192 records instead of 65,536 nor the lack of compression gained anything.
 
+On the quiet benchmark machine, commit b1f69f76 had 21% on one core and 22% on four, so more cores do not close the gap. A later profile gave the collector, its assists, write barriers and the clearing of memory about a quarter of the time. Two simple changes were tried in three alternating pairs each, on the shared core, and neither was kept:
+
+| Change | CPU per change, before | After | Peak RSS |
+|---|---|---|---|
+| `GOGC=400` | 1.24, 1.10, 1.50 µs | 1.06, 1.20, 1.18 µs | From about 120 to 230 MiB |
+| Reusing each group's records and bytes once all are acknowledged | 1.32, 1.34, 1.38 µs | 1.34, 1.28, 1.36 µs | From about 113 to 134 MiB |
+
+The aim allows about 0.44 µs on that core. The feed's read (11% of the profile), `Produce` (20%) and the library's encoding with Snappy (18%) together already take half as much again.
+
 What stands in the way is a `Record`, its locks and its callback for each change. Encoding batches directly and sending raw produce requests was estimated, not built: reading, hashing, encoding and Snappy would still take about twice the consumer's time, so about 50% on one core. The library advises strongly against raw produce requests, and no real broker was at hand to test a transactional producer of our own. More cores and more `parts` are the remedy that exists; `-kafka-source-parts` measures it.

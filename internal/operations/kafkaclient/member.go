@@ -38,7 +38,10 @@ type Member struct {
 // JoinGroup returns at once, and joins in the background. options must name the topics.
 func (d *Dialer) JoinGroup(options ...kgo.Opt) (*Member, error) {
 	heartbeatInterval := d.sessionTimeout / heartbeatsPerSession
+	// Added partitions are noticed at a refresh of the metadata, which franz-go does only every 5 minutes.
+	metadataAge := min(d.sessionTimeout, defaultSessionTimeout)
 	client, err := d.NewClient(append(options,
+		kgo.MetadataMaxAge(metadataAge), kgo.MetadataMinAge(metadataAge/heartbeatsPerSession),
 		kgo.ConsumerGroup(d.group), kgo.DisableAutoCommit(), kgo.SessionTimeout(d.sessionTimeout),
 		kgo.HeartbeatInterval(heartbeatInterval), kgo.RebalanceTimeout(max(d.sessionTimeout, minRebalanceTimeout)))...)
 	if err != nil {

@@ -47,6 +47,8 @@ func (s *Sink) listConsumerOptions() []kgo.Opt {
 		kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords(),
 		kgo.FetchMaxBytes(maxFetchSize), kgo.FetchMaxPartitionBytes(maxPartitionFetchSize), kgo.FetchMaxWait(maxFetchWait),
 		kgo.MaxDecompressBatchBytes(maxDecompressedBatchSize), kgo.ProducerBatchMaxBytes(maxDeadLetterSize),
+		// Partitions send their dead letters in turn, so the default of 10 ms would allow only 100 turns a second.
+		kgo.ProducerLinger(0),
 	}
 }
 
