@@ -148,6 +148,8 @@ type Guard struct {
 	earlierClaims *sched.Future[[]claim]
 	// lostHistory is the last argument of RecordLostHistory, or nil.
 	lostHistory atomic.Pointer[system.Ownership]
+	// writer names this process in the tokens that it issues. It starts as ProcessToken.
+	writer atomic.Pointer[system.Token]
 	// renewer is set by Start.
 	renewer *renewer
 	// The rest is that of the locationRecord.
@@ -164,6 +166,7 @@ func Open(options Options) (*Guard, error) {
 	g := &Guard{options: options, claimSignal: options.Scheduler.NewSignal()}
 	// No copy can be older than the process that created the cluster.
 	g.isOwner.Store(options.IsNew && options.NodeID == system.FirstNodeID)
+	g.writer.Store(&options.ProcessToken)
 	if err := g.loadLostHistory(); err != nil {
 		return g, err
 	}

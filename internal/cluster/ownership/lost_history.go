@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"github.com/curlew-grid/tierkv/internal/base/codec"
@@ -17,7 +18,16 @@ func (g *Guard) RecordLostHistory(history system.Ownership) error {
 		return err
 	}
 	g.lostHistory.Store(&history)
+	g.replaceWriter()
 	return nil
+}
+
+// replaceWriter follows the discovery of a lost history, in which this process may have issued tokens. That history's
+// sequence numbers are used again, so a later copy would otherwise take this cluster's tokens for lost ones.
+func (g *Guard) replaceWriter() {
+	writer := *g.writer.Load()
+	binary.LittleEndian.PutUint64(writer[:], g.options.Scheduler.Random().Uint64())
+	g.writer.Store(&writer)
 }
 
 func (g *Guard) loadLostHistory() error {
@@ -58,6 +68,7 @@ func (r *renewer) findLostToken(token system.OwnerToken) bool {
 	isLost := isTokenOfLostHistory(r.guard.lostHistory.Load(), token) ||
 		r.hasOtherVoter(func(view memberView) bool { return isTokenOfLostHistory(view.LostHistory, token) })
 	if isLost {
+		r.guard.replaceWriter()
 		r.lostToken.Store(&token)
 		r.guard.options.Logger.Warn("the bucket holds the ownership token of a history that a rollback has lost; "+
 			"the cluster replaces it and pins its objects", "token", token.Sequence)

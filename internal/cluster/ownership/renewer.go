@@ -267,7 +267,7 @@ func (r *renewer) issueToken() (state *system.State, err error) {
 		tokenCount += maxDelayedTokenCount
 	}
 	for range tokenCount {
-		if state, err = r.commitCommand(system.Command{IssueOwnerToken: &r.guard.options.ProcessToken}); err != nil {
+		if state, err = r.commitCommand(system.Command{IssueOwnerToken: r.guard.writer.Load()}); err != nil {
 			return nil, err
 		}
 		r.series.addToken(state.Ownership.GetNewestToken().Sequence, r.Scheduler.Now())
