@@ -11,6 +11,6 @@ A compaction of the replaced list then still found its inputs, and committed an 
 **Fix.** A compaction or trim is discarded if the replica has loaded a snapshot, split or merge since its plan. Backfills and the comparison of unverified tables already did that. The other edits of
 a hot list set no number. Each edit now also asserts that no new table has a number above the list's last.
 
-**Cost.** A compaction that overlaps a split or merge is repeated. A replica that the bug has already changed is not repaired; `verify` reports it as a `divergence`.
+**Cost.** A compaction that overlaps a split or merge is repeated. The lists that the bug has already changed have [their own repair](stored-deletion-number-revives-keys.md).
 
 **Test.** `TestHotCompactionAcrossSnapshotRevivesNoKey` in internal/replication/multiraft.

@@ -26,7 +26,7 @@ func (s *Status) checkBuilds(problems *problemList) {
 	}
 	if nodeIDs := s.selectNodes(func(node *NodeInfo) bool { return node.Load.DifferingReplicaCount > 0 }); len(nodeIDs) > 0 {
 		problems.addProblem("hot_copies_differ", SeverityWarning,
-			"Hot data from release 0.4 on "+formatIDs("node", nodeIDs)+" differs from the bucket. Reads skip it, but that release may have served it.",
+			"Hot data from an earlier release on "+formatIDs("node", nodeIDs)+" differs from the bucket. Reads skip it, but that release may have served it.",
 			"Run `tierkv verify`, and check the spans that it names against your source or a backup. Then run `tierkv range tier --evict`.")
 	}
 	var rangeIDs []keyspace.RangeID

@@ -222,7 +222,7 @@ func (s *service) compareReplicas(rangeID keyspace.RangeID) (state *rangestate.S
 			continue
 		}
 		if current.DiffersFromBucket {
-			addProblem(ProblemDivergence, replica.NodeID, fmt.Sprintf("the hot tables that node %d has from release 0.4 differ from the bucket; "+
+			addProblem(ProblemDivergence, replica.NodeID, fmt.Sprintf("the hot tables that node %d has from an earlier release differ from the bucket; "+
 				"reads skip them, and `tierkv range tier --evict` drops them", replica.NodeID))
 		}
 		// Every pair is compared, because each pair of replicas may have different generations in common.

@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
 	"github.com/curlew-grid/tierkv/internal/replication/replicarecord"
+	"github.com/curlew-grid/tierkv/internal/storage/deletion"
 	"github.com/curlew-grid/tierkv/internal/storage/engine"
 )
 
@@ -82,4 +83,23 @@ func (m *Manager) BeginHotCompaction(rangeID keyspace.RangeID) (finishCompaction
 		m.haltOnError("flush", m.flushReplicas(m.Scheduler.NewYielder(), s))
 		return m.compactHotTables([]*hotCompaction{job}, admission.Flush, stepTimeout)
 	}
+}
+
+// MisnumberHotTables does what a hot compaction of release 0.5 did if it overlapped a snapshot: it gives the range's
+// uploaded tables a deletion number that exceeds the list's last by excess.
+func (m *Manager) MisnumberHotTables(rangeID keyspace.RangeID, excess deletion.Number) {
+	s := m.findReplica(rangeID)
+	m.haltOnError("flush", m.flushReplicas(m.Scheduler.NewYielder(), s))
+	var record replicarecord.Hot
+	s.runWithReplica(func(r *replica.Replica) {
+		record = newHotRecord(r, r.GetDurableHot())
+		record.References = slices.Clone(record.References)
+		for index := range record.References {
+			if reference := &record.References[index]; s.durableState.IsUploaded(reference.Generation, reference.Span) {
+				reference.LastDeletion = record.Deletions.GetLast() + excess
+			}
+		}
+		r.InstallHot(m.newHotTier(record), 0)
+	})
+	m.commitCheckpoints(nil, replicarecord.NewChange(replicarecord.HotPrefix, rangeID, &record))
 }

@@ -95,10 +95,15 @@ func Open(options Options, records map[string][]byte, peerOptions peer.Options) 
 	rangeIDs := slices.Sorted(maps.Keys(recovered.replicas))
 	hotLists := make([][]engine.Reference, len(rangeIDs))
 	for i, rangeID := range rangeIDs {
-		if err := recovered.replicas[rangeID].tail.checkComplete(); err != nil {
+		stored := recovered.replicas[rangeID]
+		if err := stored.tail.checkComplete(); err != nil {
 			return nil, fmt.Errorf("range %d: %w", rangeID, err)
 		}
-		hotLists[i] = hotlist.SetLastIndex(recovered.replicas[rangeID].hot.References, recovered.replicas[rangeID].checkpoint.Applied.Index)
+		// A replica without a record has installed no snapshot.
+		if state := stored.checkpoint.State; state != nil && stored.hasHotRecord {
+			stored.hot.DistrustEarlierRelease(state)
+		}
+		hotLists[i] = hotlist.SetLastIndex(stored.hot.References, stored.checkpoint.Applied.Index)
 	}
 	var versions []*engine.Version
 	err = m.lastCopies.Open(records, func(copyLists [][]engine.Reference) (*engine.Store, []*engine.Version, error) {
@@ -188,10 +193,6 @@ func (m *Manager) restoreReplica(recovered *recoveredReplica, version *engine.Ve
 	recovered.checkpoint.IsDisposable = true
 	w.runLocked(func() {
 		w.lastSequence = m.log.GetLastSequence()
-		// A replica without a record has installed no snapshot.
-		if state := recovered.checkpoint.State; state != nil && recovered.hasHotRecord {
-			recovered.hot.DistrustEarlierRelease(state)
-		}
 		s := w.addReplica(recovered.checkpoint, describeHotTier(version, &recovered.hot))
 		// The usual stagger orders the campaigns of a few replicas.
 		if campaignDelay > m.Tuning.ElectionStagger {

@@ -37,6 +37,7 @@ func (m *Manager) installSnapshot(offer raftSnapshotOffer) (snapshotResult, erro
 	if err := m.checkOfferedLineage(offer.State); err != nil {
 		return snapshotResult{}, kv.NewError(kv.StatusFailed, "%v", err)
 	}
+	offer.Hot.RepairDeletionNumbers(offer.State)
 	w := m.getWorker(offer.State.Descriptor.ID)
 	var s *hostedReplica
 	w.runLocked(func() { s = w.ensureReplica(offer.State.Descriptor.ID, offer.To) })

@@ -1,6 +1,8 @@
 package replicarecord
 
 import (
+	"slices"
+
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/replication/hotlist"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
@@ -50,9 +52,34 @@ func (r *Hot) GetEvictedGenerations() deletion.Map {
 
 // DistrustEarlierRelease marks all generations that state has uploaded as unverified if release 0.4 wrote the list.
 // Its incremental snapshots could leave out some of their writes, and nothing in the list shows that.
+// It includes RepairDeletionNumbers.
 func (r *Hot) DistrustEarlierRelease(state *rangestate.State) {
 	if !r.HasUnverifiedField {
 		r.UnverifiedGenerations, r.HasUnverifiedField = hotlist.GetUploadedGenerations(state), true
+	}
+	r.RepairDeletionNumbers(state)
+}
+
+// RepairDeletionNumbers lowers the numbers that exceed the list's last, which later range deletions would not reach.
+// Release 0.5 stored them if a hot compaction overlapped a snapshot. The snapshot had kept only uploaded tables, so the
+// comparison with the bucket finds the deletions that they have missed.
+func (r *Hot) RepairDeletionNumbers(state *rangestate.State) {
+	lastNumber := r.Deletions.GetLast()
+	isMisnumbered := func(reference engine.Reference) bool { return reference.LastDeletion > lastNumber }
+	if !slices.ContainsFunc(r.References, isMisnumbered) {
+		return
+	}
+	uploaded := hotlist.GetUploadedGenerations(state)
+	r.References = slices.Clone(r.References)
+	for index, reference := range r.References {
+		if !isMisnumbered(reference) {
+			continue
+		}
+		r.References[index].LastDeletion = lastNumber
+		for span, generation := range uploaded.Clip(reference.Span).ListSpans() {
+			unverified := min(generation, deletion.Number(reference.Generation))
+			r.UnverifiedGenerations = r.UnverifiedGenerations.RaiseSpan(span, unverified)
+		}
 	}
 }
 
