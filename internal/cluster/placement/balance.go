@@ -132,12 +132,21 @@ func (m *model) listCandidates(donor *nodeModel, d dimension) []moveCandidate {
 	return candidates
 }
 
-// listReceivers returns nodes that are below the mean and clearly below donor, least utilized first.
-func (m *model) listReceivers(donor *nodeModel, d dimension) nodeSet {
+// getReceiverCeiling returns the utilization below which n may take a replica from donor. The means cover only the
+// nodes that can receive, so they limit nothing for any other donor: if all receivers are empty, none is below them.
+func (m *model) getReceiverCeiling(donor, n *nodeModel, d dimension) float64 {
 	ceiling := donor.getUtilization(d) - m.scales[d].margin
+	if !donor.isReceiver {
+		return ceiling
+	}
+	return min(ceiling, max(m.scales[d].mean, n.zone.meanUtilization[d]))
+}
+
+// listReceivers returns nodes that are below their ceiling for donor, least utilized first.
+func (m *model) listReceivers(donor *nodeModel, d dimension) nodeSet {
 	var overall, inZone nodeSet
 	for _, n := range m.nodes {
-		if n.getUtilization(d) >= min(ceiling, max(m.scales[d].mean, n.zone.meanUtilization[d])) || !m.canReceiveCopy(n) ||
+		if n.getUtilization(d) >= m.getReceiverCeiling(donor, n, d) || !m.canReceiveCopy(n) ||
 			d == dimensionLoad && n.isSlow() {
 			continue
 		}
