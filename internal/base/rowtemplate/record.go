@@ -23,6 +23,7 @@ type Record struct {
 	zoneDays                                             []zoneDay
 	repeatedTimes                                        []RepeatedTime
 	hasRepeatedTime, omitsLocalTimes, hasUnconvertedTime bool
+	hasConvertedDate                                     bool
 	digitBuffer                                          [2 * maxDigitCount]byte
 }
 
@@ -72,6 +73,9 @@ func (r *Record) SetNull(columnIndex int) {
 
 // HasUnconvertedTime reports whether a time filter has ever met a time without an offset, and had no zone for it.
 func (r *Record) HasUnconvertedTime() bool { return r.hasUnconvertedTime }
+
+// HasConvertedDate reports whether a time filter has converted a date to UTC, and no period filter has completed it.
+func (r *Record) HasConvertedDate() bool { return r.hasConvertedDate }
 
 // AppendFields encodes the fields for DecodeFields.
 func (r *Record) AppendFields(output []byte) []byte {

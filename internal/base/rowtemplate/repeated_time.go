@@ -1,7 +1,6 @@
 package rowtemplate
 
 import (
-	"bytes"
 	"slices"
 	"sync"
 	"time"
@@ -17,18 +16,25 @@ const (
 	OccurrenceLater
 )
 
-// RepeatedTime is what one time filter has found in a record. The zero value means a time outside any repeated hour.
+// neighbourMargin is the distance in milliseconds from a repeated hour up to which the times of its day are reported
+// too, since they show the direction of a series.
+const neighbourMargin = 3 * secondsPerHour * 1000
+
+// RepeatedTime is what one time filter has found in a record. The zero value means a time far from any repeated hour.
 // Both ends of the hour belong to it, since files that label an interval with its end repeat the later one.
 type RepeatedTime struct {
 	// ChangeTime is the Unix time at which the clocks go back, by Shift milliseconds.
 	ChangeTime, Shift int64
-	// Elapsed counts the milliseconds on the local clock since the hour's start. It is at most Shift.
+	// Elapsed counts the milliseconds on the local clock since the hour's start. Only a neighbour's is negative or above Shift.
 	Elapsed int64
 	// Default is unknown unless the time, at one of the ends, has only one instant.
 	Default Occurrence
 	// Chosen is set by the caller, for the next AppendText.
 	Chosen Occurrence
 }
+
+// IsNeighbour reports whether the time lies before or after the repeated hour, so that it needs no choice.
+func (t *RepeatedTime) IsNeighbour() bool { return t.Elapsed < 0 || t.Elapsed > t.Shift }
 
 // GetRepeatedTimes returns an entry for each time filter of the set, or nil if none has found a repeated time since
 // ClearRepeatedTimes. It needs Options.ReportsRepeatedTimes.
@@ -107,18 +113,73 @@ func addRepeatedHours(hours map[string]bool, zone *time.Location, start, end int
 	}
 }
 
-// MayHoldRepeatedHour reports whether key has a date and hour, in any usual spelling with digits, that the clocks of
-// some zone show twice. Two rows with such a key may be different readings.
-func MayHoldRepeatedHour(key []byte) bool {
-	const hourLength = len("yyyymmddhh")
-	var buffer [128]byte
-	digits := buffer[:0]
-	for number := range bytes.FieldsFuncSeq(key, func(character rune) bool { return character < '0' || character > '9' }) {
-		if len(number) == 1 {
-			digits = append(digits, '0')
+// listNumbers returns the numbers of key with at least two digits each. The English name of a month is its number.
+func listNumbers(numbers [][]byte, key []byte) [][]byte {
+	for scanner := (timeScanner{rest: key}); len(scanner.rest) > 0; {
+		rest := scanner.rest
+		digitCount := countDigits(rest)
+		switch month := scanner.readMonthName(); {
+		case month > 0:
+			numbers = append(numbers, appendTwoDigits(nil, month))
+		case digitCount == 1:
+			numbers = append(numbers, []byte{'0', rest[0]})
+		case digitCount > 1:
+			numbers = append(numbers, rest[:digitCount])
 		}
+		if len(scanner.rest) == len(rest) {
+			scanner.rest = rest[max(digitCount, 1):]
+		}
+	}
+	return numbers
+}
+
+// MayHoldRepeatedHour reports whether key has a date and hour, in any usual spelling, that the clocks of some zone show
+// twice. Two rows with such a key may be different readings.
+func MayHoldRepeatedHour(key []byte) bool {
+	var numberBuffer [16][]byte
+	var digitBuffer [128]byte
+	numbers, digits := listNumbers(numberBuffer[:0], key), digitBuffer[:0]
+	for _, number := range numbers {
 		digits = append(digits, number...)
 	}
+	return containsRepeatedHour(digits) || hasRepeatedShortDate(numbers) || hasRepeatedHourAfterDay(numbers)
+}
+
+// MayHoldRepeatedHourAfterDay is MayHoldRepeatedHour for a key in which `time` has converted only the date.
+func MayHoldRepeatedHourAfterDay(key []byte) bool {
+	var numberBuffer [16][]byte
+	return hasRepeatedHourAfterDay(listNumbers(numberBuffer[:0], key))
+}
+
+// hasRepeatedShortDate looks for a day and a month in either order, a year of two digits, and an hour.
+func hasRepeatedShortDate(numbers [][]byte) bool {
+	isLong := func(number []byte) bool { return len(number) > 2 }
+	for ; len(numbers) >= 4; numbers = numbers[1:] {
+		if !slices.ContainsFunc(numbers[:3], isLong) &&
+			containsRepeatedHour(slices.Concat(numbers[0], numbers[1], []byte("20"), numbers[2], numbers[3][:2])) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasRepeatedHourAfterDay looks for the start of a local day as `time` writes it, and then an hour.
+func hasRepeatedHourAfterDay(numbers [][]byte) bool {
+	const layout, maxOffset = "20060102150405", 14 * time.Hour
+	for ; len(numbers) >= 2; numbers = numbers[1:] {
+		if len(numbers[0]) != len(layout) {
+			continue
+		}
+		dayStart, err := time.Parse(layout, string(numbers[0]))
+		if err == nil && getRepeatedHours()[dayStart.Add(maxOffset).Format("20060102")+string(numbers[1][:2])] {
+			return true
+		}
+	}
+	return false
+}
+
+func containsRepeatedHour(digits []byte) bool {
+	const hourLength = len("yyyymmddhh")
 	hours := getRepeatedHours()
 	for start := 0; start+hourLength <= len(digits); start++ {
 		window := digits[start : start+hourLength]

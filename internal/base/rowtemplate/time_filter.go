@@ -136,6 +136,7 @@ func (f *timeFilter) convertLocalTime(parsed *parsedTime, record *Record) error 
 		record.hasUnconvertedTime = true
 		return nil
 	case !parsed.hasClock:
+		record.hasConvertedDate = true
 		parsed.seconds = day.findDayStart(f.zone, parsed.seconds)
 		return nil
 	case record.omitsLocalTimes:
@@ -173,10 +174,19 @@ func (f *timeFilter) selectOccurrence(parsed *parsedTime, day *zoneDay, record *
 	}
 	shift := (day.offsetBefore - day.offsetAfter) * 1000
 	elapsed := (parsed.seconds-day.changeTime-day.offsetAfter)*1000 + int64(parsed.milliseconds)
-	if f.reportsRepeatedTimes && shift > 0 && elapsed >= 0 && elapsed <= shift {
+	// Some files have the newest day first, and its times ascending, so another day says nothing about the direction.
+	isSameDay := parsed.seconds/secondsPerDay == (day.changeTime+day.offsetAfter)/secondsPerDay
+	margin := int64(0)
+	if isSameDay {
+		margin = neighbourMargin
+	}
+	if f.reportsRepeatedTimes && shift > 0 && elapsed >= -margin && elapsed <= shift+margin {
 		repeated := &record.repeatedTimes[f.index]
 		*repeated = RepeatedTime{ChangeTime: day.changeTime, Shift: shift, Elapsed: elapsed, Default: occurrence, Chosen: repeated.Chosen}
 		record.hasRepeatedTime = true
+		if repeated.IsNeighbour() {
+			repeated.Chosen = occurrence
+		}
 		return repeated.Chosen, nil
 	}
 	if occurrence == OccurrenceUnknown {
@@ -231,6 +241,7 @@ func (s *Set) newPeriodFilter(minutes, columnIndex int) filter {
 		if err != nil {
 			return nil, err
 		}
+		record.hasConvertedDate = false
 		parsed, err := parseCalendarTime(output[start:end], yearFirst)
 		day := &record.zoneDays[index]
 		// Noon lies in the day even if the clocks skip its midnight.

@@ -157,6 +157,8 @@ func TestRepeatedHoursAreFoundInKeys(t *testing.T) {
 	for key, expected := range map[string]bool{
 		"m/00000042/h/20231029020000": true, "m/1/29.10.2023 02:15": true, "m/1/11/5/2023 1:00 AM": true,
 		"m/1/20231029030000": true, "m/1/20231029120000": false, "m/1/20230115020000": false, "m/1": false,
+		"m/1/29.10.23 2:00": true, "m/1/11/5/23 1:00": true, "m/1/29-Oct-2023 02:00": true, "m/1/Nov 5, 23 1 AM": true,
+		"m/1/20231028220000/02:00": true, "m/1/29.10.23 12:00": false, "m/1/29-Jan-2023 02:00": false,
 	} {
 		if MayHoldRepeatedHour([]byte(key)) != expected {
 			t.Errorf("key %q gives %v", key, !expected)

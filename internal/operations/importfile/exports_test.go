@@ -23,6 +23,13 @@ import (
 // stageTexts returns the sorted rows of files with the given contents as "key=value", separated by spaces.
 func stageTexts(t testing.TB, options Options, rejects *Rejects, contents ...string) (string, Counts, error) {
 	t.Helper()
+	return stageTextsWithRule(t, options, rejects, importsort.RequireEqual, contents...)
+}
+
+func stageTextsWithRule(
+	t testing.TB, options Options, rejects *Rejects, rule importsort.DuplicateRule, contents ...string,
+) (string, Counts, error) {
+	t.Helper()
 	parser, err := NewParser(options)
 	if err != nil {
 		return "", Counts{}, err
@@ -32,6 +39,7 @@ func stageTexts(t testing.TB, options Options, rejects *Rejects, contents ...str
 		t.Fatal(err)
 	}
 	defer sorter.Close()
+	sorter.Duplicates = rule
 	var files []File
 	for index, content := range contents {
 		open := func() (io.ReadCloser, error) { return io.NopCloser(strings.NewReader(content)), nil }
@@ -137,24 +145,35 @@ func TestOrderOfRowsDecidesTheRepeatedHour(t *testing.T) {
 	options.TimeZone = loadZone(t, "Europe/Berlin")
 	const refusal = "error: does not tell which occurrence"
 	for clocks, expected := range map[string]string{
-		"2:00 2:30 2:00 2:30 3:00": "0000=0 0030=1 0100=2 0130=3 0200=4",
-		"3:00 2:30 2:00 2:30 2:00": "0000=4 0030=3 0100=2 0130=1 0200=0",
-		"2:00 2:00 2:30 2:30 3:00": "0000=0 0030=2 0100=1 0130=3 0200=4",
-		"2:00 2:30 3:00 2:30 3:00": "0000=0 0030=1 0100=2 0130=3 0200=4",
-		"2:00 2:30 2:30 3:00 3:00": "0000=0 0030=1 0100=3 0130=2 0200=4",
-		"2:00 2:30 2:15 2:45 3:00": "0000=0 0030=1 0115=2 0145=3 0200=4",
-		"2:00 2:00 3:00":           "0000=0 0100=1 0200=2",
-		"3:00 2:00 2:00":           "0000=2 0100=1 0200=0",
-		"2:00 3:00 3:00":           "0000=0 0100=1 0200=2",
-		"2:00 2:00":                "0000=0 0100=1",
-		"3:00":                     "0200=0",
-		"2:00 3:00":                refusal,
-		"3:00 3:00":                refusal,
-		"2:00 2:30":                refusal,
-		"2:45 2:00 2:15":           refusal,
-		"2:00 2:00 2:00":           refusal,
-		"2:00 2:00 3:00 3:00":      refusal,
-		"2:30 2:00 2:30 2:00 2:15": refusal,
+		"2:00 2:30 2:00 2:30 3:00":      "0000=0 0030=1 0100=2 0130=3 0200=4",
+		"3:00 2:30 2:00 2:30 2:00":      "0000=4 0030=3 0100=2 0130=1 0200=0",
+		"2:00 2:00 2:30 2:30 3:00":      "0000=0 0030=2 0100=1 0130=3 0200=4",
+		"2:00 2:30 3:00 2:30 3:00":      "0000=0 0030=1 0100=2 0130=3 0200=4",
+		"2:00 2:30 2:30 3:00 3:00":      "0000=0 0030=1 0100=3 0130=2 0200=4",
+		"2:00 2:30 2:15 2:45 3:00":      "0000=0 0030=1 0115=2 0145=3 0200=4",
+		"2:00 2:00 3:00":                "0000=0 0100=1 0200=2",
+		"3:00 2:00 2:00":                "0000=2 0100=1 0200=0",
+		"2:00 3:00 3:00":                "0000=0 0100=1 0200=2",
+		"1:00 2:00 2:00":                "0000=1 0100=2 2300=0",
+		"4:00 2:00 2:00":                "0000=2 0100=1 0300=0",
+		"3:30 2:30 2:30 1:30":           "0030=2 0130=1 0230=0 2330=3",
+		"1:45 2:45 2:00 2:15":           "0045=1 0100=2 0115=3 2345=0",
+		"1:00 4:00 0:00":                "0300=1 2200=2 2300=0",
+		"4:00 1:00 3:00":                "0200=2 0300=0 2300=1",
+		"2:00 2:00":                     refusal,
+		"1:00 3:00 3:00":                refusal,
+		"4:00 2:00 2:00 3:00 1:00":      refusal,
+		"1:00 4:00 2:00 2:00 3:00":      refusal,
+		"1:30 2:30 2:00 2:00":           refusal,
+		"2:00 2:15 2:15 2:30 2:45 3:00": refusal,
+		"3:00":                          "0200=0",
+		"2:00 3:00":                     refusal,
+		"3:00 3:00":                     refusal,
+		"2:00 2:30":                     refusal,
+		"2:45 2:00 2:15":                refusal,
+		"2:00 2:00 2:00":                refusal,
+		"2:00 2:00 3:00 3:00":           refusal,
+		"2:30 2:00 2:30 2:00 2:15":      refusal,
 	} {
 		requireRows(t, options, expected, formatNight(clocks))
 	}
@@ -162,6 +181,49 @@ func TestOrderOfRowsDecidesTheRepeatedHour(t *testing.T) {
 	requireRows(t, options, "0100=0 0130=1 0200=2", formatNight("2:00 2:30 3:00"))
 	requireRows(t, options, refusal, formatNight("2:00 2:00 2:00"))
 	requireRows(t, options, "error: line 2: column \"time\": \"2023-03-26 2:30\" does not exist", "time,wh\n2023-03-26 2:30,0\n")
+}
+
+func TestCopiesOfRowsAreNoSecondOccurrence(t *testing.T) {
+	options := newCSVOptions("{{time|time|slice 8 12}}", "{{wh}}", CSVOptions{})
+	options.TimeZone = loadZone(t, "Europe/Berlin")
+	const refusal = "error: does not tell which occurrence"
+	for clocks, expected := range map[string]string{
+		"2:00 2:00":                     "0000=5 0100=5",
+		"2:00 2:30 2:00 2:30 3:00":      "0000=5 0030=5 0100=5 0130=5 0200=5",
+		"2:30 2:00 2:30 3:00":           "0030=5 0100=5 0130=5 0200=5",
+		"2:00 2:15 2:30 2:15 2:30 2:45": refusal,
+		"2:45 2:30 2:15 2:30 2:15 2:00": refusal,
+	} {
+		content := "time,wh\n2023-10-29 " + strings.ReplaceAll(clocks, " ", ",5\n2023-10-29 ") + ",5\n"
+		requireRows(t, options, expected, content)
+	}
+	// The rejection of the single rows must not leave the copies as readings.
+	rejects, _ := NewRejects("", 10)
+	if rows, _, err := stageTexts(t, options, rejects, formatNight("2:00 2:15 2:15 2:30 2:30 2:45")); rows != "" || err != nil {
+		t.Errorf("the rows are %q and the error is %v, expected only rejected rows", rows, err)
+	}
+	// The newest day is first, and its times ascend.
+	options.TimeZone = loadZone(t, "Europe/London")
+	requireRows(t, options, "0000=0 0100=1 0200=2 2200=3", formatNight("1:00 1:00 2:00")+"2023-10-28 23:00,3\n")
+}
+
+func TestDuplicatesKeepTheOrderOfTheFileAcrossARepeatedHour(t *testing.T) {
+	for _, test := range []struct {
+		key, clocks string
+		rule        importsort.DuplicateRule
+		expected    string
+	}{
+		{"{{time|time|slice 0 8}}", "2:00 2:00 3:00 23:00", importsort.KeepLast, "20231029=3"},
+		{"{{time|time|slice 0 8}}", "2:00 2:00 3:00 23:00", importsort.KeepFirst, "20231029=0"},
+		{"{{time|time|slice 8 12}}", "2:00 2:00 3:00 1:00Z", importsort.KeepLast, "0000=0 0100=3 0200=2"},
+	} {
+		options := newCSVOptions(test.key, "{{wh}}", CSVOptions{})
+		options.TimeZone = loadZone(t, "Europe/Berlin")
+		rows, counts, err := stageTextsWithRule(t, options, nil, test.rule, formatNight(test.clocks))
+		if rows != test.expected || counts.ReadCount != 4 || err != nil {
+			t.Errorf("%+v gives the rows %q, the counts %+v and the error %v", test, rows, counts, err)
+		}
+	}
 }
 
 func TestIntervalsOfManyMetersKeepTheirInstantsInAnyOrder(t *testing.T) {
@@ -201,6 +263,11 @@ func TestRepeatedHourWithoutAZoneIsNotDropped(t *testing.T) {
 			t.Errorf("in UTC, the counts are %+v and the error is %v", counts, err)
 		}
 	}
+	dateOptions := newCSVOptions("{{Day|time}}/{{Hour}}", "{{Wh}}", CSVOptions{})
+	dateOptions.TimeZone = loadZone(t, "Europe/Berlin")
+	requireRows(t, dateOptions, "error: --time-zone", "Day;Hour;Wh\n"+strings.Repeat("2023-10-29;2:00;1\n", 2))
+	dateOptions.KeyTemplate = "{{Day|time|period 60 Hour}}/2"
+	requireRows(t, dateOptions, "20231028220000/2=1", "Day;Hour;Wh\n"+strings.Repeat("2023-10-29;1;1\n", 2))
 	options := newCSVOptions("{{From|time dmy}}", "{{Wh}}", CSVOptions{})
 	requireRows(t, options, "20230115020000=1", "From;Wh\n"+strings.Repeat("15/01/2023 02:00;1\n", 2))
 	requireRows(t, options, "20231029020000=1", "From;Wh\n"+strings.Repeat("29/10/2023 02:00Z;1\n", 2))

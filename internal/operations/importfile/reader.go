@@ -58,6 +58,8 @@ type Parser struct {
 	fileColumns []fileColumn
 	// hasUnconvertedTime is set once a row has had a time with neither an offset nor a zone.
 	hasUnconvertedTime atomic.Bool
+	// hasConvertedDate is set once a row has had a date without a time of day converted to UTC.
+	hasConvertedDate atomic.Bool
 }
 
 func (o Options) hasTemplate() bool { return o.KeyTemplate != "" || o.ValueTemplate != "" }
@@ -133,6 +135,11 @@ func (p *Parser) mayHaveLocalKeys() bool {
 	}
 }
 
+// mayHaveLocalClocks reports whether the key template may have copied such a time of day after a converted date.
+func (p *Parser) mayHaveLocalClocks() bool {
+	return p.mayChangeClocks() && p.key.HasTimeFilter() && p.hasConvertedDate.Load()
+}
+
 // FormatPosition returns "line N" or "row N".
 func (p *Parser) FormatPosition(position int64) string {
 	if p.options.Format == rowformat.Parquet {
@@ -167,9 +174,11 @@ type RowHandler struct {
 	AddRow func(key, value []byte, position int64) error
 	// RejectRow receives an invalid row, with a cause that names its position. If it is nil, that cause is the error.
 	RejectRow func(position int64, text []byte, cause error) error
+	// NeedsOrder keeps the rows of repeated hours at their positions, at the cost of a temporary copy of all later rows.
+	NeedsOrder bool
 }
 
-// ReadRows passes each row of a file to handler: in order, except that those of repeated hours come last.
+// ReadRows passes each row of a file to handler: in order, except that those in and near repeated hours may come last.
 // skippedCount counts the repeated headers, comments, footer lines and blank intervals.
 func (p *Parser) ReadRows(name string, input io.Reader, handler RowHandler) (skippedCount int64, _ error) {
 	file, _ := input.(*os.File)
@@ -181,6 +190,7 @@ func (p *Parser) ReadRows(name string, input io.Reader, handler RowHandler) (ski
 	}
 	reader := &fileReader{rowBuilder: p.newRowBuilder(name), handler: handler}
 	defer reader.repeatedRows.close()
+	defer reader.orderedRows.close()
 	for {
 		switch err := records.readRecord(reader.record); {
 		case err == io.EOF && content.failure != nil: //nolint:errorlint // A wrapped one is a truncation.
@@ -200,8 +210,10 @@ func (p *Parser) ReadRows(name string, input io.Reader, handler RowHandler) (ski
 // fileReader turns the records of one file into rows.
 type fileReader struct {
 	*rowBuilder
-	handler      RowHandler
-	repeatedRows repeatedRowStore
+	handler                   RowHandler
+	recordCount               uint64
+	repeatedRows, orderedRows rowStore
+	entryKey                  []byte
 }
 
 func (r *fileReader) handleRecord(records recordReader, readErr error) error {
@@ -211,6 +223,7 @@ func (r *fileReader) handleRecord(records recordReader, readErr error) error {
 		}
 		return r.rejectRow(records.getPosition(), records.getText(), readErr)
 	}
+	r.recordCount++
 	r.record.ClearRepeatedTimes()
 	err := r.buildRow()
 	switch {
@@ -221,8 +234,10 @@ func (r *fileReader) handleRecord(records recordReader, readErr error) error {
 		return r.rejectRow(records.getPosition(), records.getText(), err)
 	case r.record.HasUnconvertedTime() && !r.parser.hasUnconvertedTime.Load():
 		r.parser.hasUnconvertedTime.Store(true)
+	case r.record.HasConvertedDate() && !r.parser.hasConvertedDate.Load():
+		r.parser.hasConvertedDate.Store(true)
 	}
-	return r.handler.AddRow(r.key, r.value, records.getPosition())
+	return r.addRow(r.recordCount, records.getPosition())
 }
 
 func (r *fileReader) rejectRow(position int64, text []byte, cause error) error {

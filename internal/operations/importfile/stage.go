@@ -55,14 +55,18 @@ func (e *repeatedHourError) Error() string {
 	return fmt.Sprintf("key %.200q has two rows, at an hour that some clocks repeat when daylight saving ends", e.key)
 }
 
-const repeatedHourAdvice = "Convert the time with the filter `time`, and name its zone, as in --time-zone Europe/Berlin. " +
+const repeatedHourAdvice = "Convert the date and the time of day together with the filter `time`, " +
+	"and name their zone, as in --time-zone Europe/Berlin. " +
 	"If the clock of the files never changes, --time-zone UTC keeps the times as they are"
 
 func (s *Stager) checkDuplicate(key []byte) error {
-	if s.Parser.mayHaveLocalKeys() && rowtemplate.MayHoldRepeatedHour(key) {
-		return &repeatedHourError{string(key)}
+	switch {
+	case s.Parser.mayHaveLocalKeys() && rowtemplate.MayHoldRepeatedHour(key):
+	case s.Parser.mayHaveLocalClocks() && rowtemplate.MayHoldRepeatedHourAfterDay(key):
+	default:
+		return nil
 	}
-	return nil
+	return &repeatedHourError{string(key)}
 }
 
 // StageFiles returns the rows of files in key order.
@@ -108,6 +112,7 @@ func (s *Stager) sortFiles(ctx context.Context, files []File) error {
 
 func (s *Stager) sortFile(ctx context.Context, file File, writer *importsort.Writer) error {
 	handler := RowHandler{AddRow: func(key, value []byte, _ int64) error { return writer.AddRow(key, value) }}
+	handler.NeedsOrder = s.Sorter.Duplicates != importsort.RequireEqual
 	if s.Rejects != nil {
 		handler.RejectRow = func(position int64, text []byte, cause error) error {
 			return errors.Join(s.Rejects.addRow(file.Name, position, text, cause), ctx.Err())
