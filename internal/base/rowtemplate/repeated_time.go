@@ -25,7 +25,8 @@ const neighbourMargin = 3 * secondsPerHour * 1000
 type RepeatedTime struct {
 	// ChangeTime is the Unix time at which the clocks go back, by Shift milliseconds.
 	ChangeTime, Shift int64
-	// Elapsed counts the milliseconds on the local clock since the hour's start. Only a neighbour's is negative or above Shift.
+	// Elapsed counts the milliseconds on the local clock since the hour's start.
+	// Only a neighbour's is negative or above Shift.
 	Elapsed int64
 	// Default is unknown unless the time, at one of the ends, has only one instant.
 	Default Occurrence

@@ -206,6 +206,9 @@ func (r *csvReader) markNumbers() (marks []bool) {
 func (r *csvReader) judgeFirstLine() (isHeader bool, _ error) {
 	lineNumber, firstMarks := r.lines.lineCount, r.markNumbers()
 	hasNumber := slices.ContainsFunc(r.parser.fields, numberStartPattern.Match)
+	// A row may have digits only inside its fields, as in a meter's name or after the name of a month.
+	hasDigit := bytes.ContainsAny(r.parser.content, "0123456789")
+	mayBeRow := hasNumber || (hasDigit && r.isValidRow())
 	second, lines, err := r.readContentLine()
 	r.lines.returnLines(lines...)
 	secondMarks := firstMarks
@@ -215,7 +218,7 @@ func (r *csvReader) judgeFirstLine() (isHeader bool, _ error) {
 		return false, err
 	}
 	switch {
-	case !hasNumber && slices.Contains(secondMarks, true):
+	case !mayBeRow && slices.Contains(secondMarks, true):
 		return true, nil
 	case slices.Contains(firstMarks, true) && slices.Equal(firstMarks, secondMarks):
 		return false, nil

@@ -100,6 +100,8 @@ func TestTablesOfAnyShapeGiveTheirRows(t *testing.T) {
 		{"{{#1}}", "{{#2}}", CSVOptions{}, "a,b\nc,d\n", "error: line 1 may be a header or a row"},
 		{"{{#1}}", "{{#2}}", CSVOptions{}, "Date,00:30\n20240330,5\n", "error: line 1 may be a header or a row"},
 		{"{{#1}}", "{{#2}}", CSVOptions{HasNoHeader: true, SkippedLineCount: 1}, "Title\na,b\nc,d\n", "a=b c=d"},
+		{"{{#1}}", "{{#2|number|default null}}", CSVOptions{}, "MAC3,\nMAC4,5\n", "error: line 1 may be a header or a row"},
+		{"{{#1}}", "{{#2|number}}", CSVOptions{}, "Meter,Usage (15 min)\nMAC4,5\n", "MAC4=5"},
 		{"{{#1}}", "{{#3}}", CSVOptions{}, "1,2\n", `error: lack "#3"`},
 		{"{{a}}", "{{#2}}", CSVOptions{HasNoHeader: true}, "1,2\n", "error: by position"},
 		{"{{a}}", "{{b}}", CSVOptions{SkippedLineCount: 1}, "Name,Doe\na,b\n1,2\n", "1=2"},

@@ -15,7 +15,8 @@ type seriesTime struct {
 }
 
 // chooseOccurrences decides on the times of one series in and near one repeated hour, which are in the order of their
-// file. It sets Chosen, and leaves it unknown where nothing decides. fallback is for an hour that the series has only once.
+// file. It sets Chosen, and leaves it unknown where nothing decides. fallback is for an hour that the series has
+// only once.
 func chooseOccurrences(series []seriesTime, fallback rowtemplate.Occurrence) {
 	mayAscend, mayDescend := findDirections(series)
 	times := slices.DeleteFunc(slices.Clone(series), seriesTime.IsNeighbour)

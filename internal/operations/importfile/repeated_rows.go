@@ -37,7 +37,8 @@ func (r *fileReader) deferRow(position int64, text []byte) (err error) {
 	r.value = binary.AppendUvarint(binary.AppendUvarint(r.value[:0], r.recordCount), uint64(position))
 	r.value = r.record.AppendFields(codec.AppendBytes(r.value, text[:min(len(text), maxDeferredTextSize)]))
 	if len(r.value) > kv.MaxValueSize {
-		return r.rejectRow(position, text, fmt.Errorf("the row lies near a repeated hour, and has more than %d bytes", kv.MaxValueSize))
+		err = fmt.Errorf("the row lies near a repeated hour, and has more than %d bytes", kv.MaxValueSize)
+		return r.rejectRow(position, text, err)
 	}
 	return r.repeatedRows.addEntry(r.parser.options.TemporaryDirectory, r.entryKey, r.value)
 }
@@ -123,9 +124,10 @@ func (r *fileReader) addResolvedRow(encoded []byte, times []rowtemplate.Repeated
 		return time.Shift > 0 && time.Chosen == rowtemplate.OccurrenceUnknown
 	}
 	if err == nil && slices.ContainsFunc(times, isUndecided) {
-		err = fmt.Errorf("the time lies in the hour that %s repeats, and the order of the %d rows that its series has near it "+
-			"does not tell which occurrence it is. If the file has that hour once, add --repeated-hour earlier or later. "+
-			"Otherwise keep the rows in the order of time, without copies, or add offsets", r.parser.options.TimeZone, seriesRowCount)
+		err = fmt.Errorf("the time lies in the hour that %s repeats, and the order of the %d rows that its series "+
+			"has near it does not tell which occurrence it is. If the file has that hour once, add --repeated-hour "+
+			"earlier or later. Otherwise keep the rows in the order of time, without copies, or add offsets",
+			r.parser.options.TimeZone, seriesRowCount)
 	}
 	if err != nil {
 		return r.rejectRow(position, text, err)
