@@ -22,6 +22,6 @@ A direction for the whole file would need no further deferred rows, but files th
 
 **Result.** Of 6,000 generated series in four zones, with gaps, copies and any order, 462 had a misdated row before, and 1 after: a shuffled one whose rows near the hour happened to be in order. No complete and ordered series is refused.
 
-**Cost.** Up to seven hours of that night take the path through the temporary file, instead of one. An hourly series that has the hour once and a copy of that row cannot be told from a complete one.
+**Cost.** Up to seven hours of that night take the path through the temporary file, instead of one. A dry run of 2,000,000 rows of only that day took 5.2 s of CPU time instead of 3.3 s, and 6.7 s instead of 3.9 s with `--duplicates last` (one run each, on a busy machine). An hourly series that has the hour once and a copy of that row cannot be told from a complete one.
 
 **Tests.** `TestOrderOfRowsDecidesTheRepeatedHour`, `TestCopiesOfRowsAreNoSecondOccurrence`, `TestDuplicatesKeepTheOrderOfTheFileAcrossARepeatedHour` and `TestRepeatedHourWithoutAZoneIsNotDropped` in internal/operations/importfile, and `TestRepeatedHoursAreFoundInKeys` in internal/base/rowtemplate.
