@@ -23,7 +23,7 @@ const (
 
 // HotSpot explains why a range above split_load is not split. It is zero for any other range.
 type HotSpot struct {
-	// Key is the key that takes most requests or, if IsMoving is set, a recent key.
+	// Key is the key or key group that takes most requests or, if IsMoving is set, a recent key.
 	Key keyspace.Key `cbor:"1,keyasint,omitempty"`
 	// IsMoving is set if the load moves through the keys, as with timestamps, so that it would leave any boundary behind.
 	IsMoving bool `cbor:"2,keyasint,omitempty"`
@@ -57,6 +57,8 @@ type LoadTracker struct {
 	lastBatchAt time.Time
 	batches     [][]keyspace.Key
 	hotSpot     HotSpot
+	// lastBatchOperationCount is the range's operation count at lastBatchAt.
+	lastBatchOperationCount uint64
 }
 
 // RecordOperations takes the range's cumulative operation count, and returns a key if the range should split there.
@@ -70,14 +72,20 @@ func (t *LoadTracker) RecordOperations(now time.Time, operationCount uint64, val
 	if t.busySince.IsZero() {
 		t.busySince = now
 	}
-	if now.Sub(t.lastBatchAt) < values.SplitDelay/sampleBatchCount {
+	batchInterval := values.SplitDelay / sampleBatchCount
+	if now.Sub(t.lastBatchAt) < batchInterval {
+		return "", false
+	}
+	// A batch stays open between bursts, since nearly empty batches would displace the samples of the load.
+	minOperationCount := float64(values.SplitLoad) * batchInterval.Seconds() / 2
+	if float64(operationCount-t.lastBatchOperationCount) < minOperationCount {
 		return "", false
 	}
 	// The first call only starts the sampling: what it returns is from an earlier busy period.
 	if batch := sampleKeys(); !t.lastBatchAt.IsZero() {
 		t.batches = append(t.batches[max(len(t.batches)-sampleBatchCount+1, 0):], batch)
 	}
-	t.lastBatchAt = now
+	t.lastBatchAt, t.lastBatchOperationCount = now, operationCount
 	middle := len(t.batches) / 2
 	earlier, later := slices.Concat(t.batches[:middle]...), slices.Concat(t.batches[middle:]...)
 	if now.Sub(t.busySince) < values.SplitDelay || min(len(earlier), len(later)) < minSampleCount {
@@ -91,25 +99,49 @@ func (t *LoadTracker) RecordOperations(now time.Time, operationCount uint64, val
 // GetHotSpot returns why the last decision was against a split.
 func (t *LoadTracker) GetHotSpot() HotSpot { return t.hotSpot }
 
-// selectLoadSplitKey picks the boundary that best divides the earlier keys, and accepts it only if it divides the later keys too.
-// A hot spot that moves fails the second test. The key is empty if there is no such boundary.
+// splitCandidate is a boundary with the numbers of earlier and later samples below it.
+type splitCandidate struct {
+	key                      keyspace.Key
+	earlierCount, laterCount int
+	// smallerSide is the lowest share that either side has in either sample.
+	smallerSide float64
+}
+
+// findDividingKey returns a boundary that divides both the earlier and the later keys, or an empty key.
+// A hot spot that moves has none. The arguments are sorted, and all is their union.
+func findDividingKey(earlier, later, all []keyspace.Key) keyspace.Key {
+	var candidates []splitCandidate
+	for i := 1; i < len(all); i++ {
+		earlierCount, _ := slices.BinarySearch(earlier, all[i])
+		laterCount, _ := slices.BinarySearch(later, all[i])
+		smallerSide := min(getSmallerSide(earlierCount, len(earlier)), getSmallerSide(laterCount, len(later)))
+		if all[i] != all[i-1] && smallerSide >= minSideFraction {
+			candidates = append(candidates, splitCandidate{shortenKey(all[i-1], all[i]), earlierCount, laterCount, smallerSide})
+		}
+	}
+	if len(candidates) == 0 {
+		return ""
+	}
+	best := slices.MaxFunc(candidates, func(a, b splitCandidate) int { return cmp.Compare(a.smallerSide, b.smallerSide) })
+	// The most even boundary may lie inside a stream of advancing keys, which would pass it. Only keys of one sample
+	// then separate it from the end of the stream's prefix, where the boundary is shorter.
+	candidates = slices.DeleteFunc(candidates, func(c splitCandidate) bool {
+		return c.earlierCount != best.earlierCount && c.laterCount != best.laterCount
+	})
+	return slices.MinFunc(candidates, func(a, b splitCandidate) int {
+		return cmp.Or(cmp.Compare(len(a.key), len(b.key)), cmp.Compare(b.smallerSide, a.smallerSide))
+	}).key
+}
+
+// selectLoadSplitKey returns a boundary that divides the load, or else the hot spot.
 func selectLoadSplitKey(earlier, later []keyspace.Key) (keyspace.Key, HotSpot) {
 	slices.Sort(earlier)
 	slices.Sort(later)
-	bestIndex := 0
-	for i := 1; i < len(earlier); i++ {
-		if earlier[i] != earlier[i-1] && getSmallerSide(i, len(earlier)) > getSmallerSide(bestIndex, len(earlier)) {
-			bestIndex = i
-		}
-	}
-	if getSmallerSide(bestIndex, len(earlier)) >= minSideFraction {
-		key := shortenKey(earlier[bestIndex-1], earlier[bestIndex])
-		if index, _ := slices.BinarySearch(later, key); getSmallerSide(index, len(later)) >= minSideFraction {
-			return key, HotSpot{}
-		}
+	all := slices.Sorted(slices.Values(slices.Concat(earlier, later)))
+	if key := findDividingKey(earlier, later, all); key != "" {
+		return key, HotSpot{}
 	}
 	// A key that takes half of the requests is the median.
-	all := slices.Sorted(slices.Values(slices.Concat(earlier, later)))
 	median := all[len(all)/2]
 	first, _ := slices.BinarySearch(all, median)
 	end, _ := slices.BinarySearch(all, median+"\x00")

@@ -197,7 +197,7 @@ func (s *Status) checkRedundancy(problems *problemList) {
 func (s *Status) checkHotSpots(problems *problemList) {
 	hotSpots := slices.SortedFunc(slices.Values(s.HotSpots), func(a, b RangeInfo) int { return cmp.Compare(b.Stats.Load, a.Stats.Load) })
 	for _, info := range hotSpots[:min(len(hotSpots), maxHotSpotCount)] {
-		format, action := "Hot spot: range %d takes %.0f requests/s, most of them for key %s", "Cache that key in the application, or spread it over several keys. No split divides it."
+		format, action := "Hot spot: range %d takes %.0f requests/s, most of them for key %s", "Cache that key in the application, or spread it over several keys. No split divides a key, or the key group with that prefix."
 		if info.Stats.HotSpot.IsMoving {
 			format, action = "Hot spot: range %d takes %.0f requests/s on keys that keep advancing, now near %s", "Put a prefix, such as a hash, before the advancing part of the key."
 		}
