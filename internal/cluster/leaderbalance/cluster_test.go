@@ -120,7 +120,11 @@ func TestSlowFollowerShedsReplicas(t *testing.T) {
 		initialCount := f.countReplicas(slowIndex)
 		f.replicaCosts[slowIndex] = usualCost
 		// Feedback takes a varying time to reach that share. Placement then waits six times split_delay before it plans a move.
+		startTime := f.Now()
 		f.WaitUntil("the node can shed no more leaders", func() bool { return f.Nodes[slowIndex].GetHost().GetNodeLoad().ShedShare == 1 })
+		if duration := f.Now().Sub(startTime); duration > 45*time.Second {
+			t.Fatalf("the node has shed its leaders after %s, expected at most 45s", duration)
+		}
 		if count := f.countReplicas(slowIndex); count != initialCount {
 			t.Fatalf("the node has %d replicas before it has shed its leaders, expected %d", count, initialCount)
 		}
