@@ -102,6 +102,8 @@ Three mixed runs with 450,000 puts/s offered, of which 273,000 to 344,000 were a
 | Staging resumes only with an empty log | 2.79, 2.85, 2.90 | 6.6%, 5.4%, 6.9% |
 | A stage of about 16 KiB, as in the prototype | 2.93, 3.12, 2.80 | 2.0%, 7.1%, 5.5% |
 
+In three alternating quarter jobs with 450,000 puts/s offered, 0.5 acknowledged 241,000, 293,000 and 245,000, and its workers cost 5.32, 4.60 and 4.93 µs. Today's build acknowledged 351,000, 362,000 and 344,000, at 2.88, 3.04 and 3.04 µs. It also has the storage changes of 0.6.
+
 An absent member keeps the leader's log closed in two cases. If it has acknowledged an entry that is not committed, the Raft core would count it and the log would not. If it is being probed, only the ticks would send it heartbeats, and an open log has none.
 
 ## Closing one frame at a time

@@ -54,7 +54,8 @@ func (h *HeartbeatOutbox) MoveTo(target *Outbox) {
 	}
 }
 
-// ReleaseTo precedes the addition to target of a heartbeat that does not wait, so that a node gets its heartbeats in order.
+// ReleaseTo precedes the addition to target of a heartbeat that does not wait, so that a node gets its heartbeats in
+// order.
 func (h *HeartbeatOutbox) ReleaseTo(target *Outbox, to keyspace.NodeID) {
 	if h.hasPayload(to) {
 		target.ensurePayload(to)

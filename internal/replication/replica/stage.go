@@ -90,7 +90,8 @@ func (s *Stage) growWrites(addedCount int) {
 	stagedWritePool.Recycle(previous)
 }
 
-// scheduleMerge starts a steady state. A merge visits the uncommitted writes too, so in an overload it waits for more new ones.
+// scheduleMerge starts a steady state. A merge visits the uncommitted writes too, so in an overload it waits for more
+// new ones.
 func (s *Stage) scheduleMerge() {
 	s.startCount = int16(len(s.writes))
 	s.dueCount = int16(len(s.writes) + max(steadyGroupLength-len(s.listUnapplied()), len(s.listUnapplied())/2))

@@ -44,7 +44,8 @@ type Puts struct {
 }
 
 // BeginSteadyState moves the end of the log to state, and reports whether it did. The replica must have no unprocessed
-// event. Until MergeSteadyState, its getters return its state as of now, and its other methods call Host.EndSteadyState.
+// event. Until MergeSteadyState, its getters return its state as of now, and its other methods call
+// Host.EndSteadyState.
 func (r *Replica) BeginSteadyState(state *SteadyState, scratch *Scratch) (hasBegun bool) {
 	r.requireMergedState()
 	if !r.canBeSteady(scratch) || !r.describeSteadyLog(state) {
@@ -145,8 +146,8 @@ func (r *Replica) GetFirstProposalIndex() keyspace.LogIndex {
 	return r.writes.proposals[0].position.Index
 }
 
-// MergeSteadyState takes back the end of the log, whose new entries have dataSize bytes, and applies the committed ones.
-// It sends and persists nothing.
+// MergeSteadyState takes back the end of the log, whose new entries have dataSize bytes, and applies the committed
+// ones. It sends and persists nothing.
 func (r *Replica) MergeSteadyState(state *SteadyState, dataSize int, scratch *Scratch) {
 	r.hasSteadyState = false
 	r.stage = state.Stage
@@ -161,12 +162,14 @@ func (r *Replica) MergeSteadyState(state *SteadyState, dataSize int, scratch *Sc
 		r.group.MergeSteadyFollower(&state.SteadyPosition)
 	}
 	if int(r.stage.entryCount) != r.group.CountStaged() {
-		invariant.Fail("I9", "range %d has %d staged entries, expected %d", r.rangeID, r.stage.entryCount, r.group.CountStaged())
+		invariant.Fail("I9", "range %d has %d staged entries, expected %d",
+			r.rangeID, r.stage.entryCount, r.group.CountStaged())
 	}
 	r.applyCommitted(scratch)
 	// Puts were answered, and a read may be served, on the assumption that this applies all that is committed.
 	if r.applied.Index != state.Commit {
-		invariant.Fail("I9", "range %d has applied index %d after its steady state, expected %d", r.rangeID, r.applied.Index, state.Commit)
+		invariant.Fail("I9", "range %d has applied index %d after its steady state, expected %d",
+			r.rangeID, r.applied.Index, state.Commit)
 	}
 	r.compactReplicatedLog()
 }
@@ -193,7 +196,8 @@ func (r *Replica) ServeConfirmedRead(call *kv.Call) {
 }
 
 // AdoptEntry makes an entry that the replica has appended in its steady state one that it has proposed itself, and
-// returns the argument of MarkStreamSynced. The replica answers puts, which may be empty, once their outcome is decided.
+// returns the argument of MarkStreamSynced. The replica answers puts, which may be empty, once their outcome is
+// decided.
 func (r *Replica) AdoptEntry(a *stream.Append, puts Puts) SyncToken {
 	r.endSteadyState()
 	position := consensus.Position{Index: a.PreviousIndex + 1, Term: a.Term}

@@ -7,7 +7,8 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/prefetch"
 )
 
-// logIndex finds a worker's logs by range ID. A map lookup misses the cache twice, so a direct-mapped array is in front of it.
+// logIndex finds a worker's logs by range ID. A map lookup misses the cache twice, so a direct-mapped array is in
+// front of it.
 type logIndex struct {
 	logs map[keyspace.RangeID]*Log
 	// hints has a power-of-two length.
@@ -23,7 +24,8 @@ type logHint struct {
 }
 
 func newLogIndex(stride int) logIndex {
-	return logIndex{logs: map[keyspace.RangeID]*Log{}, hints: make([]logHint, 1), inverseStride: (1<<32-1)/uint64(stride) + 1}
+	inverseStride := (1<<32-1)/uint64(stride) + 1
+	return logIndex{logs: map[keyspace.RangeID]*Log{}, hints: make([]logHint, 1), inverseStride: inverseStride}
 }
 
 func (x *logIndex) getHint(rangeID keyspace.RangeID) *logHint {

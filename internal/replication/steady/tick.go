@@ -60,8 +60,8 @@ func (t *Table) scanLog(l *Log, readTickCount uint32) {
 	}
 }
 
-// returnWaitingPuts hands the puts of frames that are older than timeout to their replicas. Those of a log that no longer
-// leads their term wait only for one tick, so that their callers can retry at the next leader.
+// returnWaitingPuts hands the puts of frames that are older than timeout to their replicas. Those of a log that no
+// longer leads their term wait only for one tick, so that their callers can retry at the next leader.
 func (t *Table) returnWaitingPuts(now time.Time, timeout time.Duration) {
 	for _, frame := range t.Sender.Window.ListFrames() {
 		age := now.Sub(frame.SentAt).Abs()

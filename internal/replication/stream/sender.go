@@ -96,7 +96,8 @@ func (s *Sender[Entry]) startFrame(frame *OpenFrame[Entry], quorumSize int) {
 	frame.Sent = s.Window.newFrame(&frame.nodes, quorumSize)
 }
 
-// EncodeAppend copies the append of the last AddEntry into the frame. batch stands for its Data, and vote is the leader's.
+// EncodeAppend copies the append of the last AddEntry into the frame. batch stands for its Data, and vote is the
+// leader's.
 func (f *OpenFrame[Entry]) EncodeAppend(a *Append, batch *rangestate.WriteBatch, vote keyspace.ReplicaID) {
 	f.encoder.AddAppend(a, batch)
 	f.votes = f.votes.AddAccepted(vote)

@@ -9,13 +9,16 @@ import (
 )
 
 const (
-	// A frame that exceeds these limits is forgotten. Its ranges then repeat their appends, as after any lost acknowledgement.
+	// A frame that exceeds these limits is forgotten. Its ranges then repeat their appends, as after any lost
+	// acknowledgement.
 	maxWindowEntryCount = 1 << 15
 	maxFrameAge         = 10 * time.Second
 	maxSpareFrameCount  = 64
-	// MinResponseCount is the number of responses, the leader's own sync among them, below which no entry of a frame can commit.
+	// MinResponseCount is the number of responses, the leader's own sync among them, below which no entry of a frame can
+	// commit.
 	MinResponseCount = 2
-	// maxResponseDelay is how long responses wait for further ones. An entry may be in the log of a follower that never got the frame.
+	// maxResponseDelay is how long responses wait for further ones. An entry may be in the log of a follower that never
+	// got the frame.
 	maxResponseDelay = 20 * time.Millisecond
 )
 
@@ -100,7 +103,8 @@ func (w *Window[Entry]) addFrame(frame *SentFrame[Entry]) FrameID {
 	return w.firstID + FrameID(len(w.frames)-1)
 }
 
-// RecordAcknowledgement ignores an acknowledgement that is repeated, or whose frame is forgotten or went to another node.
+// RecordAcknowledgement ignores an acknowledgement that is repeated, or whose frame is forgotten or went to another
+// node.
 func (w *Window[Entry]) RecordAcknowledgement(from keyspace.NodeID, message *Message) {
 	offset, index := message.FrameID-w.firstID, message.FollowerIndex
 	if offset >= FrameID(len(w.frames)) {
@@ -129,8 +133,8 @@ func (w *Window[Entry]) queueIfDue(frame *SentFrame[Entry]) {
 	}
 }
 
-// DeliverResponses calls deliver for each frame whose new responses are due, and then forgets the frames that need no more.
-// deliver may add frames.
+// DeliverResponses calls deliver for each frame whose new responses are due, and then forgets the frames that need no
+// more. deliver may add frames.
 func (w *Window[Entry]) DeliverResponses(now time.Time, deliver func(*SentFrame[Entry])) {
 	for w.overdueCount < len(w.frames) && now.Sub(w.frames[w.overdueCount].SentAt).Abs() >= maxResponseDelay {
 		frame := w.frames[w.overdueCount]
