@@ -135,6 +135,7 @@ func repairReference(services *nodeapi.Services, state *rangestate.State, reques
 		return kv.NewError(kv.StatusRetry, "the reference to object %s has changed (error: %v)", reference.Table.Object, err)
 	}
 	lastcopy.ReportRebuild(services.Router, lastcopy.RebuildReport{Reference: reference})
+	publishDamage(services, reference.Table)
 	return rebuildErr
 }
 

@@ -116,6 +116,7 @@ func Start(services *nodeapi.Services, reader *cold.Reader, clock *quorumclock.C
 	nodeapi.RegisterNodeMethod(s.Methods, rebuildReference, rebuilds.serveRebuildReference)
 	nodeapi.RegisterNodeMethod(s.Methods, hashUnverifiedCopy, rebuilds.serveHashUnverifiedCopy)
 	nodeapi.RegisterRangeMethod(s.Methods, repairCorruptTable, s.serveRepairCorruptTable)
+	nodeapi.RegisterRangeMethod(s.Methods, publishDamageMethod, s.servePublishDamage)
 	nodeapi.RegisterRangeMethod(s.Methods, nodeapi.RebuildFromRemovedCopy, s.serveRebuildFromRemovedCopy)
 	startSnapshotRepairer(s)
 	return s.compareHotCopies

@@ -72,7 +72,7 @@ func (c *coordinator) removeUnusedNodes(state *system.State, nodeIDs []keyspace.
 }
 
 // mayHoldLastCopies delays a decommission, after which the operator may erase the disk (I15).
-// A silent node delays it only while objects are known to be lost, and otherwise makes its checks if it returns.
+// A silent node delays it only while objects are known to be damaged, and otherwise makes its checks if it returns.
 func (c *coordinator) mayHoldLastCopies(state *system.State, id keyspace.NodeID) bool {
 	if node, _ := state.FindNode(id); node.State != system.NodeDecommissioning {
 		return false
@@ -80,14 +80,14 @@ func (c *coordinator) mayHoldLastCopies(state *system.State, id keyspace.NodeID)
 	deadline := c.Scheduler.Now().Add(copyQueryTimeout)
 	hasCopies, err := router.CallNode(c.Router, nodeapi.HasUncheckedCopies, id, kv.Empty{}, deadline)
 	if err != nil {
-		return state.BucketFindings.LostObjectCount > 0
+		return state.HasDamagedObjects()
 	}
 	return hasCopies
 }
 
 // listLastCopyHolders returns the value of PlacementStatus.LastCopyHolders.
 func listLastCopyHolders(state *system.State, cluster *placement.Cluster, nodeIDs []keyspace.NodeID) []keyspace.NodeID {
-	if state.BucketFindings.LostObjectCount == 0 {
+	if !state.HasDamagedObjects() {
 		return nil
 	}
 	return slices.DeleteFunc(placement.ListEvacuatedNodes(cluster), func(id keyspace.NodeID) bool {

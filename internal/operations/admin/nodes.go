@@ -98,9 +98,10 @@ func evacuateNodes(
 	case isCancelled:
 		return kv.NewError(kv.StatusFailed, "another command cancelled the change of nodes %v", nodeIDs)
 	case len(lastCopyHolders) > 0:
-		return kv.NewError(kv.StatusFailed, "the bucket has lost objects, and the disk of %s may hold the last copies of "+
-			"their keys, so the decommission is not finished; start the node on that disk, or restore the objects and run "+
-			"`tierkv gc run`; if the disk is lost, repeat the command with --accept-data-loss", formatIDs("node", lastCopyHolders))
+		return kv.NewError(kv.StatusFailed, "the bucket has lost or corrupt objects, and the disk of %s may hold "+
+			"the last copies of their keys, so the decommission is not finished; start the node on that disk, or "+
+			"restore the objects and run `tierkv gc run`; if the disk is lost, repeat the command with "+
+			"--accept-data-loss", formatIDs("node", lastCopyHolders))
 	case err != nil:
 		// The state change is committed and the cluster keeps working on it, so this is not a refusal.
 		return kv.NewError(kv.StatusUnknown, "stopped waiting (%v); nodes %v stay %s:\n%s", err, nodeIDs, state, remaining)

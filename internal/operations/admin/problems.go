@@ -144,7 +144,7 @@ func (s *Status) checkStorage(problems *problemList) {
 	if len(s.selectNodes(func(node *NodeInfo) bool { return node.Load.IsAtDiskLimit && node.Load.PendingComparisonCount > 0 })) > 0 {
 		spaceAction = "Run `tierkv verify`: hot data of release 0.4 is not evicted while one of its objects is damaged."
 	}
-	if s.announcedExpiration != "" {
+	if s.getExpiration() != "" {
 		spaceAction = "Remove the bucket's lifecycle rule, which stops eviction."
 	}
 	if len(failingNodes) > 0 {

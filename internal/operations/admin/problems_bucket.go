@@ -28,6 +28,11 @@ func (s *Status) describeBucketFailure(failingNodes []keyspace.NodeID) string {
 	}
 }
 
+// getExpiration describes or names an object that a lifecycle rule will delete, if any.
+func (s *Status) getExpiration() string {
+	return cmp.Or(s.announcedExpiration, s.State.BucketDamage.ExpiringObject)
+}
+
 func (s *Status) checkBucket(problems *problemList) {
 	s.checkRecoveryPoints(problems)
 	findings := s.State.BucketFindings
@@ -37,9 +42,9 @@ func (s *Status) checkBucket(problems *problemList) {
 			findings.FirstLostObject,
 			"`tierkv verify` and `tierkv snapshot verify` list them with their keys. Copy them from a backup or an object version, then run `tierkv gc run`.")
 	}
-	if s.announcedExpiration != "" {
+	if expiration := s.getExpiration(); expiration != "" {
 		problems.addFailure("objects_expiring",
-			"A lifecycle rule of the bucket will delete objects of the cluster, so eviction has stopped.", s.announcedExpiration,
+			"A lifecycle rule of the bucket will delete objects of the cluster, so eviction has stopped.", expiration,
 			"Remove the rule now, or limit it to noncurrent versions or other prefixes. Then run `tierkv verify`.")
 	}
 	var unrebuiltObject string

@@ -11,7 +11,7 @@ func isAwaited(node *NodeInfo) bool { return isDown(node) && node.State != syste
 
 func (s *Status) getDownNodeAction() string {
 	nodeIDs := s.selectNodes(isAwaited)
-	if len(nodeIDs) == 0 && s.State.BucketFindings.LostObjectCount > 0 {
+	if len(nodeIDs) == 0 && s.State.HasDamagedObjects() {
 		return "Start the process: its disk may hold the last copies of lost objects. If that disk is lost too, " +
 			"repeat `tierkv node decommission` with --accept-data-loss."
 	} else if len(nodeIDs) == 0 {

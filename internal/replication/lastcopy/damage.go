@@ -48,7 +48,7 @@ type RebuildReport struct {
 }
 
 // ReportRebuild sends report to the members of the ranges in its reference's span. One that misses it finds the damage
-// by its own check, or in system.BucketFindings.
+// by its own check, or in the system state.
 func ReportRebuild(r *router.Router, report RebuildReport) {
 	// After an error, routes has those of the ranges that answered.
 	routes, _ := listRoutes(r, report.Reference.Span)
@@ -240,7 +240,7 @@ func (k *Keeper) hasHotCopies(cold *manifest.Reference) bool {
 // findDamageTime is Inspection.FindDamageTime.
 func (k *Keeper) findDamageTime(reference *manifest.Reference) (time.Time, bool) {
 	record, wasDamaged := k.damage.findRecord(reference)
-	return record.lastTime, wasDamaged
+	return record.lastTime, wasDamaged || k.Host.GetSystemState().BucketDamage.IncludesTable(&reference.Table)
 }
 
 func (k *Keeper) hasRebuildFailed(reference *manifest.Reference) bool {
@@ -260,8 +260,14 @@ func (k *Keeper) collectEvidence(finding Finding) TableEvidence {
 		evidence.IsRepairOverdue = k.Scheduler.Now().Sub(record.firstTime).Abs() > repairTimeout
 		return evidence
 	}
+	state := k.Host.GetSystemState()
+	if state.BucketDamage.IncludesTable(&finding.Reference.Table) {
+		evidence.WasDamaged = true
+		evidence.IsRepairOverdue = true
+		return evidence
+	}
 	// The cycle has found the objects missing, so an object that exists was restored.
-	cycle := &k.Host.GetSystemState().BucketFindings
+	cycle := &state.BucketFindings
 	if cycle.LostObjectCount > 0 && finding.State == TableUnchecked {
 		evidence.WasDamaged = slices.Contains(cycle.LostObjects, finding.Reference.Table.Object) ||
 			k.getObjectName(finding.Reference) == cycle.FirstLostObject

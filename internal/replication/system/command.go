@@ -40,8 +40,9 @@ type Command struct {
 	// PinnedTime accompanies SetObjectsPinned, and replaces State.PinnedTime.
 	PinnedTime int64 `cbor:"165,keyasint,omitempty" since:"5"`
 
-	SetBucketFindings *BucketFindings `cbor:"40,keyasint,omitempty"`
-	ChangeBucket      *ChangeBucket   `cbor:"135,keyasint,omitempty" since:"4"`
+	SetBucketFindings  *BucketFindings     `cbor:"40,keyasint,omitempty"`
+	ChangeBucketDamage *ChangeBucketDamage `cbor:"41,keyasint,omitempty" since:"6"`
+	ChangeBucket       *ChangeBucket       `cbor:"135,keyasint,omitempty" since:"4"`
 
 	ReinstateNode *ReinstateNode `cbor:"70,keyasint,omitempty"`
 
@@ -194,6 +195,8 @@ func Apply(state *State, command *Command) (*State, Result, error) {
 		}
 	case command.SetBucketFindings != nil:
 		next.BucketFindings, next.Version = *command.SetBucketFindings, state.Version+1
+	case command.ChangeBucketDamage != nil:
+		next.changeBucketDamage(command.ChangeBucketDamage)
 	case command.FinalizeVersion != nil:
 		err = next.finalizeVersion(command.FinalizeVersion)
 	case command.Feed != nil:

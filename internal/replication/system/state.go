@@ -92,6 +92,7 @@ type State struct {
 	PinnedTime int64 `cbor:"165,keyasint,omitempty" since:"5"`
 	// BucketFindings is replicated so that a restart or failover does not hide a loss until the next cycle.
 	BucketFindings BucketFindings `cbor:"40,keyasint,omitzero"`
+	BucketDamage   BucketDamage   `cbor:"41,keyasint,omitzero" since:"6"`
 	Retention      Retention      `cbor:"90,keyasint,omitzero"`
 	Recovery       Recovery       `cbor:"80,keyasint,omitzero"`
 	// Commands and RangeHolds are current only in a replica of the system range.

@@ -47,7 +47,7 @@ func IsFullyReplicated(status *admin.Status) bool {
 		return info.Leader == 0 || slices.ContainsFunc(info.ListVoters(), isUnusable)
 	}
 	// The retired tables may be the last copies of a lost object's keys.
-	hasLostObjects := status.State.BucketFindings.LostObjectCount > 0
+	hasLostObjects := status.State.HasDamagedObjects()
 	return isComplete && !hasLostObjects && status.UnderReplicatedCount == 0 && !slices.ContainsFunc(ranges, needsRepair)
 }
 

@@ -1,12 +1,15 @@
 package gc
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/replication/system"
+	"github.com/curlew-grid/tierkv/internal/tiering"
 )
 
 // A server computes an object's expiration at each request, so a HEAD also shows a rule that is newer than the object.
@@ -59,10 +62,17 @@ func (c *collector) watchExpiration() {
 		}
 		current := c.Objects.GetAnnouncedExpiration()
 		systemReplica, _ := c.Host.GetReplica(keyspace.SystemRangeID)
-		isSampleDue := systemReplica.IsLeader && sinceSample >= expirationSampleInterval
+		published := c.getSystemState().BucketDamage.ExpiringObject
+		if systemReplica.IsLeader && published != "" && !c.refreshAttributes(published) {
+			continue
+		}
+		isSampleDue := systemReplica.IsLeader && (sinceSample >= expirationSampleInterval || published != "")
 		if current != nil || isSampleDue {
 			current = c.findExpiration(c.sampleObjects())
 			sinceSample = 0
+		}
+		if systemReplica.IsLeader {
+			c.publishExpiration(published, current)
 		}
 		if current != nil && previous == nil {
 			c.Logger.Error("eviction has stopped", "reason", current)
@@ -71,6 +81,27 @@ func (c *collector) watchExpiration() {
 		}
 		previous = current
 	}
+}
+
+// refreshAttributes sends a HEAD, which updates the announced expiration, and reports whether the bucket has answered.
+func (c *collector) refreshAttributes(name string) bool {
+	_, err := c.Objects.GetAttributes(objstore.PriorityCollection, name, c.getDeadline())
+	return err == nil || errors.Is(err, objstore.ErrNotFound)
+}
+
+// publishExpiration keeps system.BucketDamage.ExpiringObject current, since a node forgets an announcement at a restart
+// and cannot ask the bucket in an outage.
+func (c *collector) publishExpiration(published string, current error) {
+	announced, isExpiring := errors.AsType[*objstore.ExpirationError](current)
+	if isExpiring == (published != "") {
+		return
+	}
+	change := system.ChangeBucketDamage{ExpiringObject: new("")}
+	if isExpiring {
+		change.ExpiringObject = &announced.Name
+	}
+	// The next poll repeats a change that has failed.
+	_ = tiering.CommitDamageChange(c.Services, change)
 }
 
 // sampleObjects examines the manifests of some local replicas, which differ from call to call.

@@ -73,7 +73,7 @@ func (g *inspector) readBucketState(cause lastcopy.Cause) lastcopy.BucketState {
 	state := lastcopy.BucketState{
 		IsUnavailable: g.Objects.IsUnavailable(), IsSuspended: g.Objects.CheckNotSuspended() != nil,
 		HasConflict: g.Objects.HasBucketConflict(), IsCompared: g.Objects.IsBucketCompared(),
-		IsExpiring: g.Objects.GetAnnouncedExpiration() != nil,
+		IsExpiring: g.Objects.GetAnnouncedExpiration() != nil || g.Host.GetSystemState().BucketDamage.ExpiringObject != "",
 	}
 	if state.IsSuspended {
 		g.lastSuspensionTime.Store(new(g.Scheduler.Now()))

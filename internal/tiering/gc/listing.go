@@ -28,7 +28,8 @@ func (c *collector) inspectBucket(state *system.State, found *findings) error {
 	if err := c.findExpiration(found.extremes); err != nil {
 		found.report.Expiration = err.Error()
 	}
-	return errors.Join(c.publishFindings(found), c.findOverflowGarbage(state, found))
+	pruneErr := c.pruneDamagedObjects(state.BucketDamage.Objects)
+	return errors.Join(pruneErr, c.publishFindings(found), c.findOverflowGarbage(state, found))
 }
 
 // classifyObjects needs one listing if all references are in memory, and otherwise one for each shard.
