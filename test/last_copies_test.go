@@ -80,8 +80,9 @@ func TestBatchWriteSkipsLostWritesThatCouldUndoOthers(t *testing.T) {
 {"key":"plain","value":"1"}
 `), 0o600))
 	result := c.tryCommand("batch", "write", "--progress", "--file", path)
-	if output := result.requireSuccess(t); strings.Count(output, "\tskipped\t") != 3 || !strings.Contains(result.errorOutput, "2 lost writes were NOT applied") {
-		t.Errorf("the command ended with %+v, expected three skipped lines and their counts", result)
+	hasCounts := strings.Contains(result.errorOutput, "2 lost writes were NOT applied")
+	if result.exitCode != 1 || strings.Count(result.output, "\tskipped\t") != 3 || !hasCounts {
+		t.Errorf("the command ended with %+v, expected exit code 1, three skipped lines and their counts", result)
 	}
 	expected := map[string]string{"changed": "later", "kept": "later", "new": "lost", "plain": "1"}
 	c.requireContents(expected)
@@ -90,6 +91,10 @@ func TestBatchWriteSkipsLostWritesThatCouldUndoOthers(t *testing.T) {
 			t.Errorf("the command with %q ended with %+v, expected a usage error", arguments, result)
 		}
 	}
-	c.runCommand("batch", "write", "--file", path, "--force-lost", "changed")
+	if result := c.tryCommand("batch", "write", "--file", path, "--force-lost", "changed"); result.exitCode != 1 {
+		t.Errorf("the command ended with %+v, expected exit code 1 for the deleted key", result)
+	}
 	c.requireContents(map[string]string{"changed": "lost", "new": "lost", "plain": "1"})
+	c.runCommand("batch", "write", "--file", path, "--force-lost", "deleted")
+	c.requireContents(map[string]string{"changed": "lost", "deleted": "lost", "new": "lost", "plain": "1"})
 }

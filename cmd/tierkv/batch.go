@@ -57,7 +57,8 @@ Writes of one key keep their order. Each output line has the key and the status.
 
 Each line succeeds or fails by itself. With --atomic, consecutive lines of one key group, at most 64, are applied together
 or not at all, except that a line whose "if_newer" does not hold is only reported as skipped.
-A line with "lost": true, from a node's lost-writes/ directory, is skipped if it could undo a write or deletion of its key.`,
+A line with "lost": true, from a node's lost-writes/ directory, is skipped if it could undo a write or deletion of its key.
+The exit code is then 1.`,
 		Example: `  tierkv scan --prefix m/ --json | tierkv batch write --endpoints other:7401
   echo '{"key": "a", "value": "2", "if_value": "1"}' | tierkv batch write`,
 		Args: cobra.NoArgs,

@@ -32,9 +32,10 @@ func (l *lostLines) parseForcedConflicts() (forced []lostwrites.Conflict, _ erro
 	return forced, nil
 }
 
-// recordSkip is recordResult for a lost write that was not sent. It is printed even with --progress.
+// recordSkip is recordResult for a lost write that was not sent. It counts as a failed condition, so that no script
+// deletes an export whose writes the cluster lacks.
 func (b *batchRun) recordSkip(line *batchLine, conflict lostwrites.Conflict) error {
-	b.counts[exitSuccess]++
+	b.counts[exitCheckFailed]++
 	b.lost.skipCounts[conflict]++
 	b.lastPrinted = line.number
 	message := fmt.Sprintf("%s: %s", conflict, conflictDescriptions[conflict])

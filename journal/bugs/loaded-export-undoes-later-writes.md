@@ -15,6 +15,8 @@ It was a known issue, with the argument that the order of the two histories is u
 | Compare when exporting | A replaced node has no cluster to ask, and the answer is outdated when the file is loaded. |
 | Order by the tables' write times | A table's times span many writes, and range deletions have none. |
 
-A skip leaves the exit code at 0, as a key that an import does not change does. It is printed even with `--progress`, and counted on standard error.
+A skip is printed even with `--progress`, and counted on standard error. It first left the exit code at 0, as a key that an import does not change does. A model-run check objected: a script of 0.5 that loads an export and deletes it on success would have lost the skipped writes silently. A skip now exits with 1, as a failed condition does.
+
+**Open.** The query of a key's history and the conditional put are two requests, and `if_absent` cannot see a tombstone. A deletion between them is undone. The fix is a condition that the leader evaluates under the key's latch, with a lookup that tells a tombstone from an absent key.
 
 **Test.** `TestLoadedExportUndoesNoLaterWrite`, `TestLostWriteUndoesNothingUnlessForced`, and `TestBatchWriteSkipsLostWritesThatCouldUndoOthers` on real processes.

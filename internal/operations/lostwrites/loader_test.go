@@ -121,3 +121,31 @@ func TestUnsortedWritesOfManyRangesGetTheirOwnResults(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownIssueDeletionDuringLoadOfItsLineIsUndone(t *testing.T) {
+	nodetest.RunKnownIssue(t, nodetest.Options{}, "the key is revived", func(c *nodetest.Cluster, isConcurrent bool) bool {
+		isDeleted := false
+		deleteKey := func() {
+			c.PutValue("later", key)
+			c.DeleteKeys(key)
+			isDeleted = true
+		}
+		if !isConcurrent {
+			deleteKey()
+		}
+		// The refusals delay the loader's put until the deletion has ended.
+		var hasAttempt bool
+		filtered := c.NewFilteredRouter(func(request *kv.Request) error {
+			if request.Kind != kv.KindPut || isDeleted {
+				return nil
+			}
+			if !hasAttempt {
+				hasAttempt = true
+				c.Go(deleteKey)
+			}
+			return kv.NewError(kv.StatusRetry, "the deletion has not ended")
+		})
+		loadWrite(c, lostwrites.NewLoader(filtered, nil), lostPut)
+		return readKey(c, key) == "lost"
+	})
+}
