@@ -53,8 +53,13 @@ Those tests miss the other eleven; the simulator was not tried on them.
 
 - By reading, five are repeated by another check: the unknown floor, the closing at a peer's change, abstention, the span of a
   get, and the minimum index of reads.
-- Six have no directed test: the filter for old copies, the closing at new disk evidence, the feed's epoch, disk admission,
-  disk headroom, and write memory.
+- Three got directed tests later, which fail without their condition. Reading these conditions again found no fault.
+  - The filter for old copies: `CanOpenSteadyLog` refuses on a leader and on a follower while the filter applies. The test
+    sets `hasMetQuorum` itself, and does not cover a new voter after a move.
+  - The closing at new disk evidence: an operator's confirmation closes an open log, and logs open again. The test does not
+    change the three fields of `diskEvidence` separately.
+  - Disk headroom: a table test of `IsNodeHealthy`. It fills no disk, and does not cover the callers of that function.
+- This check added no test for three: the feed's epoch, disk admission, and write memory.
 
 ## Not tried
 

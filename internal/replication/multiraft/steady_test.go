@@ -178,14 +178,7 @@ func TestFeedHasEachPutOfASteadyLogOnce(t *testing.T) {
 // The first nodes that start have only their own records as evidence, and keep that state.
 func TestSteadyLogsOpenAfterAStopOfAllNodes(t *testing.T) {
 	runCluster(t, nodetest.Options{Tuning: steadyTuning}, func(c testCluster) {
-		for _, member := range c.Nodes {
-			member.RecordShutdown(c.GetDeadline())
-			c.CutPower(member)
-		}
-		for _, member := range c.Nodes {
-			c.StartNode(member)
-			c.Sleep(5 * time.Second)
-		}
+		c.restartAsPossibleOldCopy()
 		c.requireSteadyWrites("e")
 	})
 }
