@@ -1,5 +1,35 @@
 # Targets
 
+## Bugs of release 0.5
+
+Each fix has a file in [bugs/](bugs/). "Checked" means that a model which had not written it attacked it; [checks-0.6/](checks-0.6/) has what each check tried and left out. The fixes that those checks made have had no second check. † needs cluster version 6.
+
+| IDs | State |
+|---|---|
+| L79† | Fixed and checked. Open: **the loss `DeletionDuringLoadOfItsLineIsUndone`**, whose [fix](bugs/loaded-export-undoes-later-writes.md) is a condition that the leader evaluates. Nothing shows when all exports are complete. |
+| L83†, `DecommissionOfSilentNodeDropsLastCopies` | Fixed and checked on real processes; the check found three more cases, which are fixed. Damage that only a snapshot references reaches only live members. |
+| L84, L85†, B54 | Fixed. L85 was checked on real processes, the others by reading. Not run against Amazon S3. |
+| L86, L87, B50 | Fixed and checked; the check found five silent faults, which are fixed. L86's script needs `--time-zone`, and the file is refused without it. |
+| `ConfirmedMoveLosesWriteToOldDirectory` | Fixed and checked on real processes. Without a change of voters it stays a limit of the fault model. |
+| H48 | Fixed and checked; the first fix let a later copy take over. After a rollback by a few seconds, or before a witness returns, the nodes still exit, as the manual now says. |
+| New: two ways to revive keys in 0.5 | Fixed and checked: [a hot compaction across a snapshot](bugs/hot-compaction-across-snapshot-revives-keys.md), and [`recover range` after an implicit seal](bugs/implicit-seal-revives-keys-in-recovery.md). Only the second was shown on real processes. |
+| B49, B52†, B53, B56 | Fixed and checked |
+| H49, H51, H52, B47, B57 | Fixed, without a check. Their scripts passed once. B47's sample gives steady load between bursts more than its share. |
+| New, open | `PowerLossPromotesDeadTarget`, an outage that 0.5 has too |
+| L88, M1 to M14, H50, H53, B44 to B46, B48, B51, B55 | Not started |
+
+## Work on 0.6
+
+| Work | State |
+|---|---|
+| Cluster version 6, one interpreter of logs, rules as types, one owner of last copies, assertions of I1, I2 and I15 | Done. `multiraft` has 12,770 lines against an aim of 9,000; catch-up is still in it. |
+| Planted bugs | The three of the steady logs, and the one that survived in 0.5, are found, the last only under its profile. The whole list has not been run. |
+| Steady logs | Done and checked, also with five replicas, a member down and a feed. Newest-wins writes still leave that path. |
+| Gets on the worker, packed blocks, extents, the stall trace | Done. Merges in memory and rarer scans showed no gain, and are dropped. `default.pgo` predates all of it. |
+| Kafka sink and source | Done and checked against `kfake`; no real broker was available. The sink needs a case for erased keys once erasure exists. |
+| Import of meter files; the clients | Done and checked |
+| The utility's job, catch-up and the fleet, the standby, erasure, undo, the operators' work, the manual | Not started |
+
 ## Bugs of release 0.4
 
 Each fix has a file in [bugs/](bugs/). "Checked" means that a second model-run test attacked the fix on real processes. † marks a fix that needs cluster version 5 for its full effect. The [final check](final-check-0.5.md) has the last runs, and [weaker-promises.md](weaker-promises.md) each promise that has become weaker.
@@ -88,15 +118,17 @@ The layouts are those of [benchmark.md](../docs/benchmark.md).
 | G24 | A named snapshot within 60 s under load | Published in 14 and 17 s. The slowest put took 104 and 313 ms, so one of two missed. 30 nodes with 75,000 ranges and one down pass only in simulation. |
 | G25 | Atomic, newest-wins reports at 80% of plain puts | Not shown. At 667,000 puts/s they took 15.0 and 16.4 µs per put against 12.8, with a p99 of 2,474 and 127 ms in two short runs; 80% of that rate was not run. A kill stalled a range for 183 ms in a small run ([runs](atomic-writes.md)). |
 | G26 | A change feed with a lag of 250 ms | Catch-up is met, at 2.8 million changes/s in one run. Following is missed: the cluster held 529,000 puts/s, with a lag p99 of 6.5 s and 2.4 µs more per put. At 20,000 puts/s the lag is 220 ms ([feed](change-feed.md)). |
-| G27 | Import at 500,000 rows/s per core | 790,000 and 840,000 rows/s per core at 10 and 100 million rows, before the columnar codec, one run each. The command peaks at 435 and 495 MiB, the leader without a memory limit at 497 and 1,175 ([import](import.md)). No gRPC or Python calls. |
+| G27 | Import at 500,000 rows/s per core | 790,000 and 840,000 rows/s per core at 10 and 100 million rows, before the columnar codec, one run each. The command peaks at 435 and 495 MiB, the leader without a memory limit at 497 and 1,175 ([import](import.md)). No gRPC or Python calls. Not shown for 0.6: a busy machine had 360,000 to 530,000, against 420,000 to 500,000 for 0.5. |
 | G28 | 4,170,000 puts/s on 24 machines, with the loss of a zone | Missed. 24 machines held 2,800,000 for a minute at a p99 of 114 ms. Twelve minutes at 2,000,000 had a p99 of seconds and 125,647 failed puts, on hosts that took up to 2.5 of a machine's 4 cores. At 1,500,000 a zone caught up in 91 s, with a p99 of 4.7 s and 134,008 failed puts. 0.5 held 2,000,000 for four minutes at 140 to 178 ms, and [still fails puts in both faults](faults-on-24-machines.md). No answer was wrong ([runs and profiles](scale-out.md#release-04-on-separate-machines)). 600 local nodes saturate 32 cores before their ranges are split. |
 | G29 | A node replaced in 15 s; a collection cycle at 2.5 PB in 10 minutes | The cycle is met in simulation: 3.5 minutes of requests and 175 MB. A replaced node with 10 GB was redundant again after 10.8 s, in one run. |
+| G30 to G33 | The fleet on 24 machines, the utility's job, the standby, erasure | Not started |
+| G34 | The Kafka sink and source at 70% of a `Writer` and of a feed's consumer | The sink meets it with 86% on one core and 85% on four. The source misses it with 21% and 22%, for the library's [cost per record](kafka-source.md). One run each. |
 
 ## Other goals
 
 | Goal | State |
 |---|---|
-| No known loss | Missed: [three](../docs/known-issues.md#losses-and-wrong-answers) are open, beside the [limits](../docs/guarantees.md#limits-of-the-fault-model). |
+| No known loss | Missed: [one](../docs/known-issues.md#losses-and-wrong-answers) is open, beside the [limits](../docs/guarantees.md#limits-of-the-fault-model). |
 | 30,000 fresh simulator seeds | Not reached; [0.5's counts](final-check-0.5.md). For 0.4, about 23,000 ran, 4,000 of them on the final code and the others on commits shortly before it. Seven failed: four product bugs and two wrong checks are fixed, and the copy's claim below is a refusal by design. All 67 planted bugs were found, also on earlier commits. |
 | Rolling upgrade: no error, no stall over 1 s | Met with the real 0.4 on 3 nodes: the longest call took 63 ms in one run. 30 nodes were not repeated. The Kubernetes steps have not been run. |
 | Overload at three times the peak: no election, no unknown outcome, 80% of the peak | Met in 40 of 40 simulated schedules for the Go client. RESP had no unknown outcome in one run with 3,000 connections; unary gRPC was not measured again. |

@@ -159,3 +159,12 @@ The final check's reader also found these, which the changelog or the manual sta
 - Under open imports, range deletions are refused from half of a node's limit.
 - Four inputs are now refused: a foreign part in an export's directory, `range move` to one address, `if_value=None`, and a contradictory Parquet annotation.
 - New caveats on what is probably old behaviour: a snapshot is served by a node that reaches the bucket, a slow consumer takes up to an eighth of the memory, 2,048 consumers report their lag, the backlog limit is less an overhead, and puts take seconds in a catch-up from 60% of the peak.
+
+## Release 0.6
+
+| Before | Now | Reason |
+|---|---|---|
+| Copying old table files over intact ones was harmless, since a file was written once | It destroys newer tables, which other replicas then repair. On all replicas at once it is limit 8 of the fault model. | [Extents](table-extents.md). Not a loss's fix: a name for each reuse would restore it, and was not tried. |
+| Two of three serve after a crash in a bucket outage | They wait for the bucket or the third if one has missed a change of voters or a split | [A moved node's old directory](bugs/confirmed-move-loses-write.md) |
+| Disk pressure always evicts uploaded tables | Not while a lifecycle rule announces their expiration, so writes can be refused | [Lifecycle rules](bugs/announced-expiration-ignored.md) |
+| `batch write` applies all lines of an export of lost writes | It skips those that could undo a later write, and exits with 1 | [Loaded exports](bugs/loaded-export-undoes-later-writes.md) |
