@@ -16,6 +16,7 @@ Each fix has a file in [bugs/](bugs/). "Checked" means that a model which had no
 | B49, B52†, B53, B56 | Fixed and checked |
 | H49, H51, H52, B47, B57 | Fixed, without a check. Their scripts passed once. B47's sample gives steady load between bursts more than its share. |
 | New, open | `PowerLossPromotesDeadTarget`, an outage that 0.5 has too |
+| M15 | Probably the [slow phases of the disk](disk-bandwidth.md#stalls), which have its signature; that window was not traced. |
 | L88, M1 to M14, H50, H53, B44 to B46, B48, B51, B55 | Not started |
 
 ## Work on 0.6
@@ -85,14 +86,14 @@ New leads, from reading or from one run, without tests:
 
 ## Performance
 
-Only G1 was measured again for 0.5. G6 had 2.7 PUT/s and 57 background requests/s at 800,000 puts/s, in one run on tmpfs.
+Only G1 and G34 have been measured for 0.6. With 0.5, G6 had 2.7 PUT/s and 57 background requests/s at 800,000 puts/s, in one run on tmpfs.
 
 The state of each target. A figure marked 0.3 was measured for that release or an earlier one ([performance.md](../docs/performance.md)), and not repeated since.
 The layouts are those of [benchmark.md](../docs/benchmark.md).
 
 | | Target | State |
 |---|---|---|
-| G1 | Dense: 1,334,000 puts/s at p99 ≤ 20 ms in every steady window; p99 ≤ 10 ms at 667,000 | Missed, as is the step of 1,100,000; no rate held 20 ms in all three runs. With the bucket off the nodes' disk, windows of 15 s of `a2c504aa` had a p99 of 25, 317 and 37 ms at 800,000, which is worse than 0.4's 27, 14 and 10. 950,000 had 173, 23 and 13 ms, against 5,079, 174 and 381. 1,100,000 overloads both. No change in CPU per put is shown ([runs](main-job-0.5.md#final-runs)). Steady windows and 667,000 were not measured. The regression of the shape `connections` is fixed, for 14% fewer calls, and that of `bursts` did not repeat. |
+| G1 | Dense: 1,334,000 puts/s at p99 ≤ 20 ms in every steady window; p99 ≤ 10 ms at 667,000 | Missed. With the nodes on the disk, windows of 12 s had a p99 of 8, 8 and 16 ms at 950,000 (0.5: 22, 791 and 39), 12, 24 and 20 at 1,100,000, and seconds at 1,334,000, but also up to 178 at 800,000. A put takes 8.0 to 9.3 µs from 1,100,000 on. [The disk sustains 420 to 670 MB/s](disk-bandwidth.md), and the target needs 750; writing each value once is not built. On tmpfs, 1,334,000 had 8 to 14 ms in one run. G3, G4, G20 and the other shapes of traffic have not been run for 0.6. |
 | G2 | Sparse: 667,000 puts/s | Missed: 667,000 had a p99 of 14 ms in a young window of 15 s, but 111 ms in a longer run. |
 | G3 | At 333,000 puts/s: put p50 3 ms, hot get p99 10 ms | Met in one young run: 2.3 and 3.7 ms. Not measured aged. |
 | G4 | One node fails: stalls of 500 ms (kill) or 1 s; p99 ≤ 20 ms within 3 s and during catch-up | Met for a kill and a pause in one young run, with stalls of 242 and 536 ms. Missed for a partition, whose catch-up had a p99 of 26 ms. |
