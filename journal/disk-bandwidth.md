@@ -67,6 +67,19 @@ tierkv bench layout dense --bucket-dir /dev/shm --rate 800000 --duration 12s --a
 Of all 24 windows at 800,000, 13 were within 20 ms, against 15 with 0.5. So the tail at that rate has not improved: the disk sets it, and the first window of a run often has the discards of the one before.
 On tmpfs, the same write path held 1,334,000 at 8, 14 and 14 ms in windows of 8 s, for 7.6 to 7.9 µs.
 
+### Windows of 120 s
+
+**Short windows flatter the job: 1,100,000 does not hold in long ones.** This is one run of `2cab11b1`, with `--rate 1100000 --duration 120s --age 390000000`. It ended at about 500 million puts.
+
+| Millions of earlier puts | Acknowledged | Put p50; p99; p99 of the worst second, ms | CPU per put, µs | Steady | Discards a second | CPU that the host took |
+|---|---|---|---|---|---|---|
+| 0 | All | 4.7; 2,458; 4,784 | 9.0 | No | 54 | 1% |
+| 132 | All | 5.9; 877; 2,851 | 9.5 | Yes | 126 | 0% |
+| 264 | All | 4.8; 152; 293 | 9.6 | Yes | 211 | 0% |
+| 396 | 901,000 | 6,619; 24,904; 25,821 | 11.1 | No | 315 | 5% |
+
+The run was not traced, so the last window's collapse may come from the disk, the host or the cluster's age. The discards grow more numerous and smaller with age, which suggests that the table files fragment. Both are open.
+
 ### Where the time goes
 
 | | 950,000 | 1,100,000 | 1,334,000 | 1,334,000 on tmpfs |
