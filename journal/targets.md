@@ -93,7 +93,7 @@ The layouts are those of [benchmark.md](../docs/benchmark.md).
 
 | | Target | State |
 |---|---|---|
-| G1 | Dense: 1,334,000 puts/s at p99 ≤ 20 ms in every steady window; p99 ≤ 10 ms at 667,000 | Missed. With the nodes on the disk, windows of 12 s had a p99 of 8, 8 and 16 ms at 950,000 (0.5: 22, 791 and 39), 12, 24 and 20 at 1,100,000, and seconds at 1,334,000, but also up to 178 at 800,000. A put takes 8.0 to 9.3 µs from 1,100,000 on. [The disk sustains 420 to 670 MB/s](disk-bandwidth.md), and the target needs 750; writing each value once is not built. On tmpfs, 1,334,000 had 8 to 14 ms in one run. G3, G4, G20 and the other shapes of traffic have not been run for 0.6. |
+| G1 | Dense: 1,334,000 puts/s at p99 ≤ 20 ms in every steady window; p99 ≤ 10 ms at 667,000 | Missed. With the nodes on the disk, windows of 12 s had a p99 of 8, 8 and 16 ms at 950,000 (0.5: 22, 791 and 39), 12, 24 and 20 at 1,100,000, and seconds at 1,334,000, but also up to 178 at 800,000. In windows of 120 s, 1,100,000 had 152 to 2,458 ms, and collapsed after 400 million puts for an unknown reason, so G13 is missed too. A put takes 8.0 to 9.3 µs from 1,100,000 on. [The disk sustains 420 to 670 MB/s](disk-bandwidth.md), and the target needs 750; writing each value once is not built. On tmpfs, 1,334,000 had 8 to 14 ms in one run. G3, G4, G20 and the other shapes of traffic have not been run for 0.6. |
 | G2 | Sparse: 667,000 puts/s | Missed: 667,000 had a p99 of 14 ms in a young window of 15 s, but 111 ms in a longer run. |
 | G3 | At 333,000 puts/s: put p50 3 ms, hot get p99 10 ms | Met in one young run: 2.3 and 3.7 ms. Not measured aged. |
 | G4 | One node fails: stalls of 500 ms (kill) or 1 s; p99 ≤ 20 ms within 3 s and during catch-up | Met for a kill and a pause in one young run, with stalls of 242 and 536 ms. Missed for a partition, whose catch-up had a p99 of 26 ms. |
