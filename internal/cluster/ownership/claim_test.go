@@ -2,6 +2,7 @@ package ownership_test
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -212,6 +213,41 @@ func TestClaimOfIdenticalCopyDoesNotStopImmediateMove(t *testing.T) {
 
 func TestKnownIssueClaimOfCopyStopsMoveAfterCrash(t *testing.T) {
 	nodetest.RunKnownIssue(t, nodetest.Options{}, "a moved node exits as a copy", isMoveStoppedByClaim)
+}
+
+// recordlessStore fails the reads of the owner record while isFailing is set.
+type recordlessStore struct {
+	objstore.Store
+	isFailing *bool
+}
+
+func (s recordlessStore) Get(name string, offset, length int64, deadline time.Time) ([]byte, error) {
+	if *s.isFailing && strings.HasSuffix(name, "/owner") {
+		return nil, errors.New("injected failure")
+	}
+	return s.Store.Get(name, offset, length, deadline)
+}
+
+func TestVoidClaimStopsNoMovedNodeWhileOwnerRecordIsUnreadable(t *testing.T) {
+	var isFailing bool
+	wrapStore := func(store objstore.Store) objstore.Store { return recordlessStore{store, &isFailing} }
+	nodetest.Run(t, nodetest.Options{WrapStore: wrapStore}, func(c *nodetest.Cluster) {
+		c.PutValue("value", "hot")
+		c.Sleep(3 * time.Second)
+		// An identical copy of node 1 has stored this claim, and the original's later leases make it void.
+		c.Bucket.SetObject(fmt.Sprintf("nodes/%s/claim-1-9-1", c.ReadSystemState().ClusterID), []byte{0})
+		c.Sleep(15 * time.Second)
+		killNodes(c, c.Nodes...)
+		moved := c.CopyCluster(nodetest.CopyOptions{})
+		isFailing = true
+		c.GoAfter(30*time.Second, func() { isFailing = false })
+		startNodes(moved, moved.Nodes...)
+		c.Sleep(time.Minute)
+		for _, member := range moved.Nodes {
+			c.RequireNoError(member.StopError)
+		}
+		requireHotKeyStatus(t, moved, time.Minute, kv.StatusOK)
+	})
 }
 
 // claimlessStore discards the puts of claims.

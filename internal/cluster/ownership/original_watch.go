@@ -59,10 +59,14 @@ func (g *Guard) findUncountedClaim(source directSource) (*originalEvidence, erro
 	if claims = slices.DeleteFunc(claims, func(c claim) bool { return c.startCount <= g.startCount }); len(claims) == 0 {
 		return nil, err
 	}
-	if record, err := readRecordOrSubstitute(directSource{&g.options, recordTimeout, announcementTimeout}, clusterID); err == nil {
-		if claims = slices.DeleteFunc(claims, func(c claim) bool { return c.isVoid(&record) }); len(claims) == 0 {
-			return nil, nil
-		}
+	// Only the record shows whether a claim is void, so a failed read counts as a failed listing.
+	record, readErr := readRecordOrSubstitute(directSource{&g.options, recordTimeout, announcementTimeout}, clusterID)
+	if readErr != nil {
+		return nil, readErr
+	}
+	claims = slices.DeleteFunc(claims, func(c claim) bool { return c.isVoid(&record) })
+	if len(claims) == 0 {
+		return nil, err
 	}
 	last := slices.MaxFunc(claims, func(a, b claim) int { return cmp.Compare(a.startCount, b.startCount) })
 	description := fmt.Sprintf("node %d has run on its old directory since the copy, as object %q records", last.nodeID, last.getObjectName(clusterID))
